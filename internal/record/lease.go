@@ -48,6 +48,8 @@ type Lease struct {
 	// UptimeHours is how long the provider had run when it signed, at most MaxUptimeHours. It is 0 in a withdrawal.
 	UptimeHours uint8
 	Signature   identity.Signature
+	// packed is set only by DecodePackedLease.
+	packed *packedRanges
 }
 
 // LeaseID identifies a lease. A provider never reuses a sequence number.
@@ -71,7 +73,7 @@ func (lease *Lease) GetRank() int64 {
 
 // Covers reports whether the lease applies to the claim.
 func (lease *Lease) Covers(id ClaimID) bool {
-	return lease.Provider == id.Provider && ContainsSerial(lease.Serials, id.Serial)
+	return lease.Provider == id.Provider && ContainsSerial(lease.getAllSerials(), id.Serial)
 }
 
 // Outlasts reports whether a holder prefers lease to other, which may be nil: it alone is a
@@ -98,7 +100,7 @@ func (lease *Lease) codeSignedFields(c *codec.Codec) {
 	lease.Provider.Code(c)
 	codec.Uint(c, &lease.Sequence)
 	codec.Uint(c, &lease.Expiry)
-	codeSerials(c, &lease.Serials)
+	codeSerials(c, &lease.Serials, lease.packed)
 	lease.codeAddresses(c)
 }
 

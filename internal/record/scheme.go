@@ -92,7 +92,7 @@ func (page *Page) Code(c *codec.Codec) {
 func (page *Page) codeClaim(c *codec.Codec, claim *Claim) {
 	leaseNumber := 0
 	if c.IsEncoding() {
-		leaseNumber = 1 + slices.IndexFunc(page.Leases, func(lease *Lease) bool { return lease.Covers(claim.ClaimID) })
+		leaseNumber = 1 + findCoveringLease(page.Leases, claim.ClaimID)
 	}
 	switch codec.Uint(c, &leaseNumber); {
 	case leaseNumber == 0:

@@ -48,16 +48,22 @@ func SplitSerials(ranges []SerialRange) (lists [][]SerialRange) {
 	return lists
 }
 
-// codeSerials codes the count, the first range, and the others packed.
-func codeSerials(c *codec.Codec, ranges *[]SerialRange) {
+// codeSerials codes the count, the first range, and the others packed. Unless
+// rest is nil, it has those others, and ranges only the first.
+func codeSerials(c *codec.Codec, ranges *[]SerialRange, rest *packedRanges) {
 	count := len(*ranges)
+	if rest != nil {
+		count = rest.count
+	}
 	if codec.Uint(c, &count); count == 0 {
 		return
 	}
 	var first, span uint64
 	var packed []byte
 	if c.IsEncoding() {
-		first, span, packed = (*ranges)[0].First, (*ranges)[0].Last-(*ranges)[0].First, packRanges(*ranges)
+		if first, span, packed = (*ranges)[0].First, (*ranges)[0].Last-(*ranges)[0].First, packRanges(*ranges); rest != nil {
+			packed = rest.data
+		}
 	}
 	codec.Uint(c, &first)
 	if codec.Uint(c, &span); count > 1 {
@@ -68,6 +74,8 @@ func codeSerials(c *codec.Codec, ranges *[]SerialRange) {
 	}
 	if count > MaxSerialRangeCount {
 		c.Fail("a lease has %d serial ranges, expected at most %d", count, MaxSerialRangeCount)
+	} else if rest != nil {
+		*ranges, *rest = []SerialRange{{first, first + span}}, packedRanges{count, packed}
 	} else if *ranges = unpackRanges(first, span, count, packed); *ranges == nil {
 		c.Fail("serial ranges are truncated, overflow or have the wrong code orders")
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// maxLeaseCacheSize holds about 8,000 leases.
-const maxLeaseCacheSize = 3 << 20
+// maxLeaseCacheSize holds about 3,000 leases.
+const maxLeaseCacheSize = 1200 << 10
 
 // leaseRowSet holds decoded rows up to maxLeaseCacheSize. The zero value is empty.
 type leaseRowSet struct {

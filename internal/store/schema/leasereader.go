@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/wayfern/wayfern/internal/record"
@@ -13,6 +14,8 @@ import (
 type leaseReader struct {
 	kv.Reader
 	decoded *digestCache
+	// packed is set where the leases of findLease only go into pages.
+	packed *digestCache
 	// index is nil in an update, which must also see the updates that are not durable yet.
 	index *index.Index
 	// rows has the plain rows that were read, and empty rows for gaps.
@@ -21,6 +24,8 @@ type leaseReader struct {
 	indexed indexedRow
 	buffer  []byte
 }
+
+func (l *leaseReader) getResultCache() *digestCache { return cmp.Or(l.packed, l.decoded) }
 
 // findLease returns the preferred lease of an entry, or nil. With the index that takes
 // one read of the database at most, however the provider's leases are fragmented.
@@ -36,18 +41,18 @@ func (l *leaseReader) findLease(id *entryID) *record.Lease {
 		if lease, _ = l.findInRows(key.Provider, key.Serial); lease == nil {
 			return nil
 		}
-		l.decoded.addLease(lease)
+		l.getResultCache().addLease(lease)
 	}
 	return &lease.Lease
 }
 
 // readDescribed returns a lease that is cached or shared, and nil for another.
 func (l *leaseReader) readDescribed(provider providerKey, described *index.Lease) *storedLease {
-	if lease := l.decoded.get(described.Digest); lease != nil || described.Location != index.LocationShared {
+	if lease := l.getResultCache().get(described.Digest); lease != nil || described.Location != index.LocationShared {
 		return lease
 	}
 	if encoded, exists := l.Get(sharedLeaseTable.newDigestKey(provider, described.Digest)); exists {
-		return l.decoded.readLease(l.Reader, provider, described.Digest, encoded)
+		return l.getResultCache().readLease(l.Reader, provider, described.Digest, encoded)
 	}
 	return nil
 }
@@ -90,5 +95,5 @@ func (l *leaseReader) searchIndexedRow(serial uint64) (*storedLease, index.Locat
 		return nil, index.LocationNone
 	}
 	start, end := row.getEncodingBounds(leaseIndex)
-	return row.readLease(l.Reader, l.decoded, leaseIndex), getLocation(row.getLeaseCount(), start == end)
+	return row.readLease(l.Reader, l.getResultCache(), leaseIndex), getLocation(row.getLeaseCount(), start == end)
 }

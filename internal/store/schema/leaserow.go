@@ -111,7 +111,7 @@ func (row *leaseRow) Code(c *codec.Codec) {
 			*lease = &storedLease{digest: digest(encoded)}
 			row.markShared(*lease)
 		default:
-			if *lease = decodeStoredLease(encoded); *lease == nil {
+			if *lease = decodeStoredLease(encoded, false); *lease == nil {
 				c.Fail("invalid lease %x", encoded)
 			}
 		}
@@ -119,9 +119,15 @@ func (row *leaseRow) Code(c *codec.Codec) {
 }
 
 // decodeStoredLease returns nil for an invalid encoding.
-func decodeStoredLease(encoded []byte) *storedLease {
+func decodeStoredLease(encoded []byte, isPacked bool) *storedLease {
 	lease := &storedLease{}
-	if err := codec.Decode(encoded, &lease.Lease); err != nil || len(lease.Serials) == 0 {
+	var err error
+	if isPacked {
+		err = record.DecodePackedLease(encoded, &lease.Lease)
+	} else {
+		err = codec.Decode(encoded, &lease.Lease)
+	}
+	if err != nil || len(lease.Serials) == 0 {
 		return nil
 	}
 	lease.setEncoding(encoded)

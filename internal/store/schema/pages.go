@@ -33,7 +33,7 @@ type pageReader struct {
 	visit       func(page []record.Record, hasMore bool) bool
 }
 
-// ReadPages implements store.Records.
+// ReadPages implements store.Records. Its fragmented leases are those of record.DecodePackedLease.
 func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error {
 	p := pageReader{rankings: &r.rankings, changeCount: r.rankings.getChangeCount(), after: after, pageSize: pageSize, cutoff: cutoff, visit: visit}
 	p.pageBuffer, _ = pageBuffers.Get().(*pageBuffer)
@@ -45,6 +45,7 @@ func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageS
 		if !hasEntries {
 			return
 		}
+		leases.packed = &r.packedLeases
 		p.leaseReader, p.records, p.fields = leases, p.records[:0], p.fields[:0]
 		// Unlike a successor, this upper bound keeps one position within one filter prefix.
 		for lower, upper := entryTable.newKey(first[:]), newPositionEnd(last); lower != nil; {

@@ -20,9 +20,9 @@ type Records struct {
 	quota  store.Quota
 	filter filter
 	// indexed is base.database.
-	indexed       indexedDatabase
-	decodedLeases digestCache
-	rankings      rankingCache
+	indexed                     indexedDatabase
+	decodedLeases, packedLeases digestCache
+	rankings                    rankingCache
 	// expireMutex lets one Expire at a time reset earliestExpiry.
 	expireMutex sync.Mutex
 	// earliestExpiry is at most that of any lease whose write has returned. It is 0
@@ -37,7 +37,7 @@ var _ store.Records = (*Records)(nil)
 
 // OpenRecords returns the records in database. It reads all entries, leases and the key filter.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
-	r := &Records{quota: quota, indexed: indexedDatabase{Database: database}}
+	r := &Records{quota: quota, indexed: indexedDatabase{Database: database}, packedLeases: digestCache{isPacked: true}}
 	database = &r.indexed
 	if err := r.open(database); err != nil {
 		return r, err

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -309,7 +310,15 @@ func compareRandomPages(t *testing.T, g *generator, model *recordsModel, records
 		after = []*record.ClaimID{nil, nil, {}, &all[g.IntN(len(all))].Entry.Claim.ClaimID}[g.IntN(4)]
 	}
 	expected := getExpectedPages(model.scan(record.NewPrefixRange(prefix), cutoff), after, pageSize)
-	if found := readPages(t, records, prefix, after, pageSize, cutoff); !reflect.DeepEqual(found, expected) {
+	found := readPages(t, records, prefix, after, pageSize, cutoff)
+	for _, p := range found { // a reader gets each lease through its encoding
+		for i := range p.records {
+			decoded := &record.Lease{}
+			storetest.RequireNoError(t, codec.Decode(codec.Encode(p.records[i].Lease), decoded))
+			p.records[i].Lease = decoded
+		}
+	}
+	if !reflect.DeepEqual(found, expected) {
 		t.Fatalf("the %d pages of %d under %s after %v at cutoff %d differ from the %d expected", len(found), pageSize, prefix, after, cutoff, len(expected))
 	}
 }

@@ -29,9 +29,11 @@ func hasSharedLease(reader kv.Reader, provider providerKey, leaseDigest digest) 
 // digestCache holds decoded leases up to maxLeaseCacheSize. A digest always
 // names the same lease, so no write invalidates one. The zero value is empty.
 type digestCache struct {
-	mutex  sync.Mutex
-	leases map[digest]*storedLease
-	size   int
+	// isPacked selects record.DecodePackedLease.
+	isPacked bool
+	mutex    sync.Mutex
+	leases   map[digest]*storedLease
+	size     int
 }
 
 // get returns nil for a lease that is not cached.
@@ -50,7 +52,7 @@ func (c *digestCache) readLease(reader kv.Reader, provider providerKey, leaseDig
 	if len(encoded) == 0 {
 		encoded, _ = reader.Get(sharedLeaseTable.newDigestKey(provider, leaseDigest))
 	}
-	if lease = decodeStoredLease(encoded); lease == nil || lease.digest != leaseDigest {
+	if lease = decodeStoredLease(encoded, c.isPacked); lease == nil || lease.digest != leaseDigest {
 		reader.Fail(fmt.Errorf("a stored lease of provider %x is corrupt: its %d bytes do not have the digest %x", provider, len(encoded), leaseDigest))
 		return nil
 	}
