@@ -2,6 +2,7 @@ package mutation
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -73,7 +74,7 @@ var ruleMutations = []ruleMutation{
 }
 
 func TestTestsReportEachRemovedRule(t *testing.T) {
-	for _, m := range ruleMutations {
+	for _, m := range slices.Concat(ruleMutations, filterMutations) {
 		t.Run("without "+m.name, func(t *testing.T) {
 			t.Parallel()
 			overlayPath := writeOverlay(t, t.TempDir(), []replacement{m.replacement})
