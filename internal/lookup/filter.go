@@ -34,14 +34,11 @@ func (s *directSearch) isBlocked() bool {
 	return blockerCount >= quorum.MinHolderCount
 }
 
-// isBlocked reports whether no search would reach an absence quorum, or read a further source or page, by waiting.
+// isBlocked reports whether no search with an Adequate proof would reach an absence quorum, or read a further source or page, by waiting.
 func (l *lookup) isBlocked() bool {
 	return !l.isPaging() && !slices.ContainsFunc(l.searches[:], func(s search) bool {
 		direct, isDirect := s.(*directSearch)
-		if s == nil || isDirect && !direct.isReading || s.getProof() == proof.Exhaustive {
-			return false
-		}
-		return !isDirect || !direct.isBlocked() || direct.isAwaitingSources()
+		return isDirect && direct.canProve() && direct.getProof() == proof.Adequate && (!direct.isBlocked() || direct.isAwaitingSources())
 	})
 }
 

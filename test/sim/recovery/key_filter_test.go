@@ -185,23 +185,26 @@ func TestReaderLengthensItsPrefixForADenseFilter(t *testing.T) {
 }
 
 func TestHoldDoesNotDelayALookupOfStoredContent(t *testing.T) {
-	n := newCoveredNetwork(t, 24, simtest.DisableTimedRepair)
-	contents := n.Store(n.OldClient, 20)
-	measureMedianLatency := func() time.Duration {
-		var latencies []time.Duration
+	n := simtest.NewNetwork(t, 32, 24, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	contents := n.Store(n.NewClient, 20)
+	measureMaxLatency := func() (maxLatency time.Duration) {
 		for _, content := range contents {
-			startTime := n.Elapsed()
-			n.ExpectOutcome(n.OldClient, content, lookup.Found)
-			latencies = append(latencies, n.Elapsed()-startTime)
+			for _, reader := range []*simulation.Node{n.OldClient, n.NewClient} {
+				startTime := n.Elapsed()
+				n.ExpectOutcome(reader, content, lookup.Found)
+				maxLatency = max(maxLatency, n.Elapsed()-startTime)
+			}
 		}
-		slices.Sort(latencies)
-		return latencies[len(latencies)/2]
+		return maxLatency
 	}
-	calmLatency := measureMedianLatency()
-	simtest.Crash(n.SelectServers(6)...)
+	measureMaxLatency() // opens the sessions
+	calmLatency := measureMaxLatency()
+	simtest.Crash(n.SelectServers(10)...)
 	n.Run(3 * n.Config.MembershipLease)
 	n.ExpectOutcome(n.OldClient, n.NewIntendedContent(), lookup.Unavailable)
-	if latency := measureMedianLatency(); latency > calmLatency*3/2 {
-		t.Errorf("a lookup takes %v in a hold and %v before it, expected at most 1.5 times that", latency, calmLatency)
+	measureMaxLatency() // fetches the view
+	if latency := measureMaxLatency(); latency > calmLatency*3/2 {
+		t.Errorf("a lookup takes up to %v in a hold and %v before it, expected at most 1.5 times that", latency, calmLatency)
 	}
 }
