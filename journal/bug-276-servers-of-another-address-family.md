@@ -1,6 +1,6 @@
 # Bug 276: servers that advertise IPv6 degrade a network of IPv4 peers
 
-State: not reached
+State: fixed
 
 **Found by** a model that tested network paths.
 
@@ -8,6 +8,10 @@ State: not reached
 
 **Cause.** A server is listed once any peer reaches it, the coordinator included. It then counts in the quorums of peers that cannot call it.
 
-**Why it is open.** No fix was tried. The coordinator's own address does not show which families the peers have, and a check by members would still miss IPv4-only clients. A rule that lets members refuse a server could also block joins during a split. The remedy is to restart those servers with an IPv4 `advertise`.
+**Fix.** Every peer must call the coordinators, so it has the IP version of their listed addresses, whatever else their hosts have. The leader refuses a server of another version, with a reason that names `advertise` and the parameter `mixed_address_families`. If all coordinators are listed by name, the members' version counts. A server that was listed with its version keeps it, so an upgrade loses no member.
 
-**Test.** `TestServersOfAnotherAddressFamilyDoNotPreventNotFound`, marked as expected to fail, models the families with cut links.
+A check by members was rejected: it misses IPv4-only clients, and could block joins during a split.
+
+**Test.** `TestServersOfAnotherAddressFamilyDoNotPreventNotFound` fails without the fix.
+
+**Cost.** A network whose peers all have both versions must set the parameter before it adds servers of the second.

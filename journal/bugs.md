@@ -132,7 +132,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [126](bug-126-devnet-orphan.md) | a killed devnet up left a peer that nothing could stop | fixed |
 | [127](bug-127-damaged-options-file.md) | a damaged `OPTIONS` file prevented every start | fixed |
 | [128](bug-128-removal-then-disk-loss.md) | a disk loss just after `remove-coordinator` ended all elections | fixed |
-| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed; the rest shown impossible |
+| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | fixed |
 | [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
 | [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
 | [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | fixed |
@@ -235,7 +235,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |
 | [230](bug-230-bridges-displace-the-routed-address.md) | container bridges displaced a host's only reachable address | fixed |
 | [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | partly fixed; the rest tried and failed |
-| [232](bug-232-unresolved-neighbors-fill-the-send-buffer.md) | packets for powered-off hosts filled the send buffer | partly fixed; the rest tried and failed |
+| [232](bug-232-unresolved-neighbors-fill-the-send-buffer.md) | packets for powered-off hosts filled the send buffer | fixed |
 | [233](bug-233-leader-losses-add-suspects.md) | servers that crashed with the leader joined an earlier hold | fixed |
 | [234](bug-234-filtered-stream-keeps-former-addresses.md) | a filtered stream ended with a provider's former addresses, unmarked | fixed |
 | [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | fixed |
@@ -258,7 +258,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
 | [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |
 | [254](bug-254-restart-forgets-the-catalog-check.md) | a restart before the catalog check kept a lost run's address | fixed |
-| [255](bug-255-disk-loss-during-a-replacement.md) | a disk loss during `replace-coordinator` ended all elections | partly fixed; the rest shown impossible |
+| [255](bug-255-disk-loss-during-a-replacement.md) | a disk loss during `replace-coordinator` ended all elections | fixed |
 | [256](bug-256-refused-command-stays-valid.md) | a refused command could be replayed later | fixed |
 | [257](bug-257-lapsed-change-reported-as-committed.md) | a lapsed change was reported as committed | fixed |
 | [258](bug-258-region-splits-end-a-hold.md) | splits of a region ended the hold of a listing quorum | fixed |
@@ -279,7 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
 | [274](bug-274-retry-leaves-its-expiry-to-a-fill.md) | a retry that left its ids to a fill of v1 postponed their deadline | fixed |
 | [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | fixed |
-| [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
+| [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | fixed |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | fixed |
 | [279](bug-279-simulated-multihash-leak.md) | a server's unsigned claim of a lease let a provider send multihashes in new-only | fixed |
@@ -307,3 +307,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [301](bug-301-connector-withdraws-returned-blocks.md) | the connector withdrew blocks that Kubo had again | fixed |
 | [302](bug-302-status-shows-an-unenforced-policy.md) | the status names v1 as required before providers write it | fixed |
 | [303](bug-303-saturated-waves-got-worse.md) | upgrade waves on saturated cores fail worse than at `9970e67` | fixed |
+| [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | fixed |

@@ -28,10 +28,6 @@ A pull from a restarted source that has no grant yet counts for the puller's own
 
 On a link of 125 kB/s, a bulk announce has two steady states, with median queues of 39 and 99 ms. The second arises if the initial queue never drains, probably because the throttle then measures it as jitter. In `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` a lapsed policy check drains it. With production timers no check lapses so soon, which was not tried.
 
-## No leader on a busy disk
-
-In two runs of about 30 real servers, three coordinators had no leader for the last 100 to 140 s. Each shared its disk with builds and other networks, and in the run with logs one coordinator applied a committed entry 30 s after the others. It did not recur on tmpfs, and no answer was wrong. Fsyncs that outlast the election timeout would explain it, but that was not shown. The [marker](restore-detection.md) adds syncs to a coordinator's saves, so a regression is not ruled out.
-
 ## Not tried
 
 - After a withdrawal, the checker no longer lets a sample of holders establish that record as stored, even after a new announce. A `STORED` result still does.
