@@ -53,7 +53,7 @@ type Cell struct {
 	FullCount int `json:"full_count,omitempty"`
 	// Replicas compares the other live ones with the write quorum.
 	Replicas Health `json:"replicas"`
-	// Coverage compares AuthoritativeCount with the absence quorum.
+	// Coverage compares AuthoritativeCount with the absence quorum. It is at least Degraded if the key filters prove absence.
 	Coverage Health `json:"coverage"`
 
 	conditionalCount int
@@ -177,8 +177,12 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 			replicas[index].cellIndexes = append(replicas[index].cellIndexes, cellIndex)
 		}
 	}
+	isLive := map[identity.PeerID]bool{}
 	host.ForEach(len(replicas), queryConcurrency, func(index int, finish func()) {
-		s.queryReplica(replicas[index], samples, &surveyed, finish)
+		s.queryReplica(replicas[index], samples, &surveyed, func(hasAnswered bool) {
+			isLive[replicas[index].endpoint.ID] = hasAnswered
+			finish()
+		})
 	}, func() {
 		p := s.Parameters
 		for i := range surveyed.Cells {
@@ -192,21 +196,21 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 			}
 			cell.Coverage = rateHealth(cell.AuthoritativeCount, cell.ReplicaCount, p.GetQuorums().GetAbsenceQuorum(cell.ReplicaCount))
 		}
-		done(surveyed)
+		s.rateFilters(samples, &surveyed, isLive, func() { done(surveyed) })
 	})
 }
 
 // queryReplica asks about the first cell of r, and then about the cells that the
 // reply does not vouch for. A server that fails is not asked again.
-func (s *Surveyor) queryReplica(r replica, samples []sample, surveyed *Keyspace, done func()) {
+func (s *Surveyor) queryReplica(r replica, samples []sample, surveyed *Keyspace, done func(hasAnswered bool)) {
 	if len(r.cellIndexes) == 0 {
-		done()
+		done(true)
 		return
 	}
 	asked := r.cellIndexes[0]
 	host.Call(s.Host, r.endpoint, wire.NewHealthQuery(surveyed.Keyspace, samples[asked].key), s.Parameters.RequestTimeout, func(reply *wire.QueryReply, err error) {
 		if err != nil {
-			done()
+			done(false)
 			return
 		}
 		r.cellIndexes = slices.DeleteFunc(r.cellIndexes, func(index int) bool {

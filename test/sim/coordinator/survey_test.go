@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/survey"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -40,5 +41,16 @@ func TestMonitoringShowsThatSuspectsPreventWrites(t *testing.T) {
 	leader := n.Coordinators[slices.IndexFunc(n.Coordinators, isLeader)]
 	if count := leader.Coordinator.GetStatus().SpareCounts[simtest.OldVersion]; count != -1 {
 		t.Errorf("14 running servers of 15 that are needed count as %d spare ones", count)
+	}
+}
+
+func TestSurveyCountsNoHeldKeyAsAffectedWhileFiltersProveAbsence(t *testing.T) {
+	n := simtest.NewNetwork(t, 30, 0)
+	simtest.Crash(n.GetServers()[:8]...)
+	n.Run(5 * n.Config.MembershipLease)
+	n.ExpectOutcome(n.OldClient, n.NewContents(1)[0], lookup.NotFound)
+	space := n.RunSurvey()[0]
+	if absence, _ := space.GetFailingShares(); absence != 0 || space.Cells[0].AuthoritativeCount != 0 {
+		t.Errorf("the failing share is %v and the first cell %+v, expected 0 although no replica has authority", absence, space.Cells[0])
 	}
 }
