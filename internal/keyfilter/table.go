@@ -115,7 +115,7 @@ func (t *Table) ComputePart(bounds Range, cutoff int64, salt uint64) Part {
 	for first, last := bounds.First, min(bounds.Last, MaxFingerprint); first <= last; {
 		// One lock covers a range in both maps, since a deadline replaces an intent.
 		t.mutex.RLock()
-		end := min(last, t.deadlines.findBatchEnd(first), t.intents.findBatchEnd(first))
+		end := min(t.deadlines.findBatchEnd(first, last), t.intents.findBatchEnd(first, last))
 		t.deadlines.addWords(&part, Range{first, end}, cutoffSeconds, salt, false)
 		t.intents.addWords(&part, Range{first, end}, cutoffSeconds, salt, true)
 		t.mutex.RUnlock()

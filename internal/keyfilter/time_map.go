@@ -123,16 +123,16 @@ func (m *timeMap) scanWords(first, last Fingerprint) iter.Seq2[uint16, []uint64]
 	}
 }
 
-// findBatchEnd returns the last fingerprint of a digest's batch that starts at first.
-func (m *timeMap) findBatchEnd(first Fingerprint) Fingerprint {
+// findBatchEnd returns the last fingerprint of a digest's batch that starts at first and ends by last.
+func (m *timeMap) findBatchEnd(first, last Fingerprint) Fingerprint {
 	const batchWordCount = 8 * batchSize
 	count := 0
-	for shardKey, words := range m.scanWords(first, MaxFingerprint) {
+	for shardKey, words := range m.scanWords(first, last) {
 		if count += len(words); count >= batchWordCount {
 			return Fingerprint(shardKey)<<32 | Fingerprint(words[len(words)-1]>>32)
 		}
 	}
-	return MaxFingerprint
+	return last
 }
 
 func (m *timeMap) addWords(part *Part, bounds Range, cutoffSeconds uint32, salt uint64, isIntent bool) {
