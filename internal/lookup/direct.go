@@ -109,7 +109,7 @@ type viewSource struct {
 func newDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
 	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash)}
 	s.tracker = proof.Tracker{Keyspace: scheme.Version(), Position: s.position, Rules: s.router.Network.GetQuorums(), Freshness: &l.freshness, NewServer: s.appendServer}
-	s.timer = host.NewTimer(s.router, s.advance)
+	s.timer = host.NewTimer(s.router, s.handleTimer)
 	// A near server may know a near replica among those of unknown round trip.
 	if s.updateView(); len(s.replicas) == 0 || s.router.IsOutgrown(s.view) || s.needsExploration() {
 		s.startWalk(true)

@@ -61,7 +61,7 @@ func (s *directSearch) fetchPage(from identity.Endpoint, previous *continuation)
 func (s *directSearch) handleMissingPage(missing deferredReply) {
 	state := s.getServer(missing.from)
 	state.received, state.isPaging = nil, missing.previous != nil
-	if s.lookup.canFetch(missing.previous) {
+	if s.lookup.canFetch(missing.previous) && !s.lookup.awaitsFirstPage() {
 		state.needsPages = true
 		s.fetchPage(missing.from, missing.previous)
 		return
@@ -73,7 +73,7 @@ func (s *directSearch) handleMissingPage(missing deferredReply) {
 // resumeDeferredReplies covers every keyspace, since they have the same pages.
 func (l *lookup) resumeDeferredReplies() {
 	for _, s := range l.searches {
-		if direct, isDirect := s.(*directSearch); isDirect {
+		if direct, isDirect := s.(*directSearch); isDirect && len(direct.deferredReplies) > 0 && !l.awaitsFirstPage() {
 			replies := direct.deferredReplies
 			direct.deferredReplies = nil
 			for _, deferred := range replies {

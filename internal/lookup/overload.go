@@ -89,6 +89,7 @@ func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
+	l.fansOut = l.shouldFanOut()
 	l.timer.Stop()
 	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
 	l.startSearches()

@@ -45,10 +45,10 @@ func (pages knownPages) findByHash(hasher record.PageHasher, hash record.PageHas
 	return nil
 }
 
-// expectsNoPage reports whether a replica has answered with authority and no server
-// has sent a page. Hashes would then name nothing, and cost each server its leases.
+// expectsNoPage reports whether no server has sent a page, and a replica has answered with
+// authority or any page would end the lookup. Hashes would then name nothing.
 func (s *directSearch) expectsNoPage() bool {
-	return len(s.lookup.pages) == 0 && s.fetchCount == 0 && (s.hasAuthority || s.isFallback() && s.lookup.fallbackCount == 0)
+	return len(s.lookup.pages) == 0 && s.fetchCount == 0 && (s.hasAuthority || s.lookup.fansOut && s.lookup.options.Limit == 1 || s.isFallback() && s.lookup.fallbackCount == 0)
 }
 
 // findPage returns the server's page of the searched position, or nil. isMissing
