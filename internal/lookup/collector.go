@@ -36,7 +36,11 @@ func newCollector(network identity.NetworkID, multihash []byte, signatures *sign
 }
 
 func (c *collector) isAuthentic(claim record.Claim, lease *record.Lease) bool {
-	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) }) && c.isSigned(lease)
+	return c.isClaimAuthentic(claim) && c.isSigned(lease)
+}
+
+func (c *collector) isClaimAuthentic(claim record.Claim) bool {
+	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) })
 }
 
 func (c *collector) isSigned(lease *record.Lease) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 )
@@ -15,6 +16,8 @@ const maxKnownPageCount = 64
 type knownPage struct {
 	encoded []byte
 	page    *record.Page
+	// outlines has the result of record.NewOutline for each keyspace that has needed it.
+	outlines [keyspace.MaxVersion + 1]record.Outline
 }
 
 // knownPages is the distinct pages that a lookup has received.
@@ -30,19 +33,30 @@ func (pages *knownPages) decodePage(encoded []byte) *record.Page {
 		return nil
 	}
 	if len(*pages) < maxKnownPageCount {
-		*pages = append(*pages, knownPage{encoded, page})
+		*pages = append(*pages, knownPage{encoded: encoded, page: page})
 	}
 	return page
 }
 
-// findByHash returns nil if no page has hash.
-func (pages knownPages) findByHash(hasher record.PageHasher, hash record.PageHash) *record.Page {
-	for _, known := range pages {
-		if hasher.ComputeHash(known.encoded) == hash {
+// findByHash returns nil if no page, and no outline of one, has hash.
+func (s *directSearch) findByHash(hasher record.PageHasher, hash record.PageHash) *record.Page {
+	l := s.lookup
+	for i := range l.pages {
+		known := &l.pages[i]
+		outline := &known.outlines[s.scheme.Version()]
+		if *outline == nil {
+			*outline = record.NewOutline(s.scheme, s.router.Network.ID, l.multihash, known.page)
+		}
+		if *outline != nil && hasher.ComputeOutlineHash(*outline) == hash && l.canTrustOutline(known.page) || hasher.ComputeHash(known.encoded) == hash {
 			return known.page
 		}
 	}
 	return nil
+}
+
+// canTrustOutline is false if a forged claim with the short fingerprint of a true one could lead to NOT_FOUND.
+func (l *lookup) canTrustOutline(page *record.Page) bool {
+	return len(l.collector.records) > 0 || !slices.ContainsFunc(page.Claims, func(claim record.Claim) bool { return !l.collector.isClaimAuthentic(claim) })
 }
 
 // expectsNoPage reports whether no server has sent a page, and a replica has answered with
@@ -66,7 +80,7 @@ func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMiss
 		if page != nil { // a collision of labels, which only the groups resolve
 			return nil, true
 		}
-		if page = s.lookup.pages.findByHash(record.NewPageHasher(network, read.Salt), digest.Hash); page == nil {
+		if page = s.findByHash(record.NewPageHasher(network, read.Salt), digest.Hash); page == nil {
 			return nil, true
 		}
 	}

@@ -90,6 +90,10 @@ type Records interface {
 	// Lease.GetRank, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
 	// above after in ascending order, which no renewal between pages changes.
 	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
+	// PeekIndex appends to the empty buffer the entries whose offset is that of a position under prefix, in
+	// ascending order and whatever their expiry. It never blocks, so an event loop may call it. It returns
+	// false if they exceed the buffer's capacity, the index is being changed, or the last call has failed.
+	PeekIndex(prefix keyspace.Prefix, buffer []IndexEntry) (entries []IndexEntry, isComplete bool)
 	// ScanOffsets visits the distinct offsets that have entries and a position under prefix, in ascending
 	// order. With a cutoff of 0 or more it omits those whose entries are all expired or withdrawn. It uses
 	// only memory, and visit must not call the store.

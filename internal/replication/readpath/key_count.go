@@ -26,20 +26,25 @@ type keyEstimate struct {
 	startTime  time.Duration
 }
 
-// startKeyEstimate returns the prefix to pass to estimateKeyCount, if an estimate is due.
-// This server is a replica of all its keys.
-func (h *ReadHandler) startKeyEstimate() (prefix keyspace.Prefix, isDue bool) {
+// updateKeyEstimate starts an estimate if one is due. It samples keys of which this server is a replica.
+func (h *ReadHandler) updateKeyEstimate(cutoff int64) {
 	e, v, count, now := &h.keyEstimate, h.Member.GetView(), h.Records.GetCount(), h.Router.Uptime()
 	hasChanged := max(count-e.entryCount, e.entryCount-count) > e.entryCount/keyCountDivisor
 	if v == nil || !hasChanged && now-e.startTime < h.Router.Network.RepairInterval {
-		return prefix, false
+		return
 	}
 	e.entryCount, e.startTime = count, now
-	prefix = v.Prefix
+	prefix := v.Prefix
 	for countMembersIn(v, prefix) > keyspace.ReplicaCount {
 		prefix = keyspace.NewPrefix(h.Self.Position(), prefix.Len()+1)
 	}
-	return prefix, true
+	var keyCount float64
+	var err error
+	h.Router.Offload(func() { keyCount, err = estimateKeyCount(h.Records, prefix, cutoff) }, func() {
+		if err == nil {
+			e.keyCount = keyCount
+		}
+	})
 }
 
 func countMembersIn(v *view.View, prefix keyspace.Prefix) (count int) {

@@ -38,83 +38,103 @@ func (h *ReadHandler) suggestPrefixLength() int {
 	return int(math.Round(math.Log2(max(2*serverCount, keyCount/anonymityKeyCount))))
 }
 
+// read is the state of one query that asks for records.
+type read struct {
+	*ReadHandler
+	*wire.Read
+	query    *wire.Query
+	network  identity.NetworkID
+	prefix   keyspace.Prefix
+	pageSize int
+	cutoff   int64
+	snapshot membership.Snapshot
+	dormancy dormancyCheck
+}
+
 // Answer adds to reply the view and the records that query asks for, and sends it.
 func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send func(wire.Message)) {
-	finish := func() {
-		if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.NeedsView {
-			reply.Context.View = nil
-		} else if reply.Context.View != nil {
-			reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
-			reply.MemberPrekeys = h.Router.GetMemberPrekeys(reply.Context.View)
-		}
-		if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
-			reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it
-		}
-		if isListingQuery(query) && !h.Member.IsValidated() {
-			reply.Unvalidated = &wire.Unvalidated{}
-		}
-		reply.PrefixLength = h.suggestPrefixLength()
-		send(reply)
-	}
 	if query.Read == nil || reply.IsRefused {
-		finish()
+		send(h.addContext(query, reply))
 		return
 	}
-	if send = replica.Admit(&h.ReadLoad, 1, maxReadLoad, send); send == nil {
-		return
+	r := read{
+		ReadHandler: h, Read: query.Read, query: query, network: h.Router.Network.ID, prefix: query.Prefix, pageSize: firstPageSize, cutoff: h.Router.GetRetentionCutoff(),
+		snapshot: h.Member.NewSnapshot(), dormancy: dormancyCheck{deadlines: h.NewDeadlines(), retainedKeys: h.GetHiddenSuperset()},
 	}
-	prefix, pageSize := query.Prefix, firstPageSize
-	if len(query.Read.Multihash) > 0 {
-		prefix = keyspace.NewPrefix(h.Scheme.Locate(query.Read.Multihash), keyspace.BitCount)
+	if len(r.Multihash) > 0 {
+		r.prefix = keyspace.NewPrefix(h.Scheme.Locate(r.Multihash), keyspace.BitCount)
 	}
-	if prefix.Len() == keyspace.BitCount || query.Read.After != nil {
-		pageSize = record.MaxPageSize
+	if r.prefix.Len() == keyspace.BitCount || r.After != nil {
+		r.pageSize = record.MaxPageSize
 	}
-	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
 	// Health queries keep the estimate current on a server without readers.
-	sampledPrefix, needsEstimate := h.startKeyEstimate()
-	dormancy := dormancyCheck{deadlines: h.NewDeadlines(), retainedKeys: h.GetHiddenSuperset()}
-	var keyCount float64
-	var err, estimateErr error
-	h.Router.Offload(func() {
-		if needsEstimate {
-			keyCount, estimateErr = estimateKeyCount(h.Records, sampledPrefix, cutoff)
-		}
-		if query.Read.NeedsDigests && query.Read.OmitsHashes {
-			err = h.readLabels(prefix, reply)
+	if h.updateKeyEstimate(r.cutoff); !query.IsHealthQuery() && r.readFromMemory(reply) {
+		send(r.addAuthority(reply))
+	} else if send = replica.Admit(&h.ReadLoad, 1, maxReadLoad, send); send != nil {
+		r.readFromStore(reply, send)
+	}
+}
+
+func (h *ReadHandler) addContext(query *wire.Query, reply *wire.QueryReply) *wire.QueryReply {
+	if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.NeedsView {
+		reply.Context.View = nil
+	} else if reply.Context.View != nil {
+		reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
+		reply.MemberPrekeys = h.Router.GetMemberPrekeys(reply.Context.View)
+	}
+	if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
+		reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it
+	}
+	if isListingQuery(query) && !h.Member.IsValidated() {
+		reply.Unvalidated = &wire.Unvalidated{}
+	}
+	reply.PrefixLength = h.suggestPrefixLength()
+	return reply
+}
+
+// readFromStore works on a copy of r, so that a read from memory needs no allocation.
+func (r *read) readFromStore(reply *wire.QueryReply, send func(wire.Message)) {
+	offloaded := *r
+	var err error
+	r.Router.Offload(func() {
+		if offloaded.NeedsDigests && offloaded.OmitsHashes {
+			err = offloaded.readLabels(reply)
 		} else {
-			err = h.readPages(network, prefix, query.Read, pageSize, cutoff, &dormancy, reply)
+			err = offloaded.readPages(reply)
 		}
 	}, func() {
-		if needsEstimate && estimateErr == nil {
-			h.keyEstimate.keyCount = keyCount
-		}
 		if err != nil {
-			send(h.NewStoreFailure(err))
-			return
+			send(offloaded.NewStoreFailure(err))
+		} else {
+			send(offloaded.addAuthority(reply))
 		}
-		if dormancy.hasDormantClaim { // a copy may have come with a stale deadline, so the read vouches for nothing
-			snapshot = membership.Snapshot{}
-			h.OnShortDeadline()
-		}
-		reply.Authoritative = h.getReadAuthority(query, snapshot)
-		narrowed := replica.NarrowKeys(reply.Authoritative, prefix)
-		reply.Standing = h.recovery.NewStanding(query, prefix, snapshot, narrowed)
-		reply.Requirements = h.recovery.NewRequirements(reply.Standing, prefix, snapshot)
-		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
-			h.Member.RecordRead()
-			if reply.Authoritative = narrowed; !dormancy.hasDormantClaim && h.needsFilterAnswer(query.Read, prefix, narrowed) {
-				reply.Filter = h.newFilterAnswer(prefix)
-			}
-		}
-		finish()
 	})
 }
 
+// addAuthority completes reply, once it has the records.
+func (r *read) addAuthority(reply *wire.QueryReply) *wire.QueryReply {
+	query, prefix, snapshot := r.query, r.prefix, r.snapshot
+	if r.dormancy.hasDormantClaim { // a copy may have come with a stale deadline, so the read vouches for nothing
+		snapshot = membership.Snapshot{}
+		r.OnShortDeadline()
+	}
+	reply.Authoritative = r.getReadAuthority(query, snapshot)
+	narrowed := replica.NarrowKeys(reply.Authoritative, prefix)
+	reply.Standing = r.recovery.NewStanding(query, prefix, snapshot, narrowed)
+	reply.Requirements = r.recovery.NewRequirements(reply.Standing, prefix, snapshot)
+	if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
+		r.Member.RecordRead()
+		if reply.Authoritative = narrowed; !r.dormancy.hasDormantClaim && r.needsFilterAnswer(r.Read, prefix, narrowed) {
+			reply.Filter = r.newFilterAnswer(prefix)
+		}
+	}
+	return r.addContext(query, reply)
+}
+
 // readLabels adds to reply a label for each position under prefix. It blocks.
-func (h *ReadHandler) readLabels(prefix keyspace.Prefix, reply *wire.QueryReply) error {
+func (r *read) readLabels(reply *wire.QueryReply) error {
 	reply.Labels = make([]record.PageLabel, 0, 2*anonymityKeyCount)
-	return h.Records.ScanOffsets(prefix, -1, func(offset uint64) bool {
+	return r.Records.ScanOffsets(r.prefix, -1, func(offset uint64) bool {
 		if reply.IsTruncated = len(reply.Labels) == wire.MaxGroupCount; !reply.IsTruncated {
 			reply.Labels = append(reply.Labels, record.GetPageLabel(record.GetFirstPosition(offset)))
 		}
@@ -138,31 +158,31 @@ func (e *pageEncoder) encode(records []record.Record, hasMore bool) []byte {
 }
 
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
-func (h *ReadHandler) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, dormancy *dormancyCheck, reply *wire.QueryReply) error {
+func (r *read) readPages(reply *wire.QueryReply) error {
 	encoder, _ := pageEncoders.Get().(*pageEncoder)
 	defer pageEncoders.Put(encoder)
 	var hasher record.PageHasher
 	expectedCount := 2 * anonymityKeyCount
-	if prefix.Len() == keyspace.BitCount {
+	if r.prefix.Len() == keyspace.BitCount {
 		expectedCount = 1
 	}
-	if read.NeedsDigests {
-		hasher, reply.Digests = record.NewPageHasher(network, read.Salt), make([]record.PageDigest, 0, expectedCount)
+	if r.NeedsDigests {
+		hasher, reply.Digests = record.NewPageHasher(r.network, r.Salt), make([]record.PageDigest, 0, expectedCount)
 	} else {
 		reply.Groups = make([]record.Group, 0, expectedCount)
 	}
 	size, visitCount := 0, 0
-	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(records []record.Record, hasMore bool) bool {
+	return r.Records.ReadPages(r.prefix, r.After, r.pageSize, r.cutoff, func(records []record.Record, hasMore bool) bool {
 		visitCount++
 		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
-		if records, hasMore = dormancy.removeDormant(records, hasMore); reply.IsTruncated || len(records) == 0 {
+		if records, hasMore = r.dormancy.removeDormant(records, hasMore); reply.IsTruncated || len(records) == 0 {
 			return !reply.IsTruncated
 		}
 		encoded := encoder.encode(records, hasMore)
-		if size += len(encoded); read.NeedsDigests {
+		if size += len(encoded); r.NeedsDigests {
 			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.GetPageLabel(records[0].Position), Hash: hasher.ComputeHash(encoded)})
 		} else {
-			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, records[0].Position, encoded))
+			reply.Groups = append(reply.Groups, r.Scheme.Seal(r.network, records[0].Position, encoded))
 		}
 		return true
 	})

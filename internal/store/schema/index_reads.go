@@ -39,6 +39,14 @@ func (r *Records) hasLeaseIn(lease *record.Lease, locations ...index.Location) b
 	})
 }
 
+// PeekIndex implements store.Records.
+func (r *Records) PeekIndex(prefix keyspace.Prefix, buffer []store.IndexEntry) (entries []store.IndexEntry, isComplete bool) {
+	if r.indexed.hasFailedChange.Load() || r.indexed.hasFailedView.Load() {
+		return nil, false
+	}
+	return r.indexed.index.Peek(record.GetOffset(prefix.First()), record.GetOffset(prefix.Last()), buffer)
+}
+
 // ScanOffsets implements store.Records.
 func (r *Records) ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error {
 	return r.indexed.View(func(kv.Reader) {

@@ -22,6 +22,8 @@ type indexedDatabase struct {
 	applyMutex sync.Mutex
 	// hasFailedChange means that pending may have a change for which no update waits.
 	hasFailedChange atomic.Bool
+	// hasFailedView means that the last view has failed.
+	hasFailedView atomic.Bool
 
 	mutex sync.Mutex
 	// pending is in ascending order. Its elements are never overwritten, so a copy of the slice stays valid.
@@ -41,12 +43,14 @@ type pendingChange struct {
 }
 
 func (d *indexedDatabase) View(read func(kv.Reader)) error {
-	return d.Database.View(func(reader kv.Reader) {
+	err := d.Database.View(func(reader kv.Reader) {
 		if d.hasFailedChange.Load() {
 			d.applyChanges(reader.GetUpdateNumber())
 		}
 		read(reader)
 	})
+	d.hasFailedView.Store(err != nil)
+	return err
 }
 
 func (d *indexedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {

@@ -68,6 +68,10 @@ func (r *unreadableRecords) ScanOffsets(keyspace.Prefix, int64, func(uint64) boo
 	return r.fail()
 }
 
+func (*unreadableRecords) PeekIndex(keyspace.Prefix, []store.IndexEntry) ([]store.IndexEntry, bool) {
+	return nil, false
+}
+
 func TestFailedReadIsNoWriteError(t *testing.T) {
 	n := simtest.NewNetwork(t, 12, 0)
 	holder := n.GetServers()[0].Peer.GetHolder(simtest.OldVersion)
