@@ -18,11 +18,12 @@ func loadOverloadScenario(t *testing.T) *scenario.Scenario {
 	return s
 }
 
-// countDefinite returns the lookups with each outcome that were scheduled from start to end of the scenario.
+// countDefinite returns the lookups with each outcome that ended from start to end of the scenario.
+// By their scheduled start, a ramp would count the lookups that a reader queues and serves later.
 func countDefinite(result *runner.Result, events []history.Event, start, end time.Duration) map[history.Outcome]float64 {
 	counts, origin := map[history.Outcome]float64{}, time.Duration(result.WarmUpSeconds*float64(time.Second))
 	for _, event := range events {
-		if lookup := event.Lookup; lookup != nil && lookup.Scheduled >= origin+start && lookup.Scheduled < origin+end {
+		if lookup := event.Lookup; lookup != nil && event.Time >= origin+start && event.Time < origin+end {
 			counts[lookup.Outcome]++
 		}
 	}
