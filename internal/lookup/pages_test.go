@@ -8,11 +8,12 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
+	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 func TestDigestNamesAKnownPageOnlyWithoutAmbiguity(t *testing.T) {
-	s := &directSearch{lookup: &lookup{}, router: &routing.Router{Network: &config.Network{}}, position: keyspace.Position{31: 1}}
+	s := &directSearch{lookup: &lookup{}, scheme: v1.Scheme{}, router: &routing.Router{Network: &config.Network{}}, position: keyspace.Position{31: 1}}
 	encoded, salt, label := codec.Encode(&record.Page{HasMore: true}), record.PageSalt{1}, record.GetPageLabel(s.position)
 	known := s.lookup.pages.decodePage(encoded)
 	newDigest := func(label record.PageLabel, salt record.PageSalt) record.PageDigest {
