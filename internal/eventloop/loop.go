@@ -4,6 +4,7 @@ package eventloop
 
 import (
 	"cmp"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -98,6 +99,13 @@ type Loop struct {
 
 var _ host.Host = (*Loop)(nil)
 
+// newRandom returns a source that other peers cannot predict from the salts that they have seen.
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never fails
+	return rand.New(rand.NewChaCha8(seed))
+}
+
 // Open binds the sockets and starts the loop goroutine.
 func Open(config Config) (_ *Loop, err error) {
 	l := &Loop{
@@ -105,7 +113,7 @@ func Open(config Config) (_ *Loop, err error) {
 		owner:  config.Owner,
 		logger: config.Logger,
 		calls:  cmp.Or(config.Calls, &callstats.Table{}),
-		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		random: newRandom(),
 		rates:  rateLimiter{limits: config.RateLimits},
 		wakeup: make(chan struct{}, 1),
 		done:   make(chan struct{}),

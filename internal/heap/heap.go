@@ -18,6 +18,8 @@ const (
 	clientGarbageSize = 512 << 10
 	// A heap is under load if it would double within busyIntervalCount intervals.
 	busyIntervalCount = 32
+	// A burst of allocation, as in a copy, gets up to maxBurstGarbageSize to limit the collections of one adjustInterval to maxCollectionCount.
+	maxCollectionCount, maxBurstGarbageSize = 4, 64 << 20
 	// minHeapSize is the runtime's, which it multiplies by the percent.
 	minHeapSize = 4 << 20
 	// minGCPercent is the growth that a large heap is allowed between collections. A large
@@ -101,6 +103,7 @@ func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize 
 // getGCPercent returns a multiple of 10, since each change stops the world briefly.
 func getGCPercent(liveSize, allocatedSize uint64, peers PeerCounts) int {
 	garbageSize := uint64(peers.ServerCount)*minGarbageSize + uint64(peers.ClientCount)*clientGarbageSize
+	garbageSize = max(garbageSize, min(allocatedSize/maxCollectionCount, maxBurstGarbageSize))
 	percent := int(10*garbageSize/max(liveSize, minHeapSize)) * 10
 	if allocatedSize*busyIntervalCount <= liveSize {
 		percent = min(percent, defaultGCPercent)

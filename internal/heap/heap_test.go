@@ -36,3 +36,11 @@ func TestGCPercentUnderLoadStaysWithinTheGarbageOfThePeers(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstOfAllocationGetsBoundedGarbage(t *testing.T) {
+	for allocatedSize, expected := range map[uint64]int{40 << 20: 10, 160 << 20: 50, 8 << 30: 80} {
+		if percent := getGCPercent(80<<20, allocatedSize, PeerCounts{ServerCount: 1}); percent != expected {
+			t.Errorf("the percent for %d allocated bytes is %d, expected %d", allocatedSize, percent, expected)
+		}
+	}
+}

@@ -49,11 +49,11 @@ func (m *Digest) Code(c *codec.Codec) {
 	m.Leases.Code(c)
 }
 
-// ListedRecord names an entry or a lease that the caller has.
+// ListedRecord names an entry that the caller has or, by the symbol of its provider, a lease.
 type ListedRecord struct {
 	Symbol uint64
 	// Lifetime orders the leases of an entry: the expiry minus the request's Cutoff, plus 2^48 for a withdrawal.
-	// It is 0 if Symbol names a lease.
+	// The server needs a lease if it has an entry of that provider with a lower one.
 	Lifetime int64
 }
 

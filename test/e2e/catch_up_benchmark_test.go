@@ -6,9 +6,12 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,6 +28,8 @@ import (
 )
 
 var catchUpEntryCount = flag.Int("catch-up-entries", 665_000, "entries per keyspace of each source in BenchmarkCatchUp")
+
+var callMetricPattern = regexp.MustCompile(`(?m)^wayfern_(call\w*_total\{.*request="(?:Reconcile|PullFilter|Intent|Store)".*\}) (\S+)$`)
 
 // BenchmarkCatchUp has a server join 20 full ones with an empty disk, crash, and return with the disk
 // of an hour earlier. CPU time and bytes are those of all servers until they are idle again, less their
@@ -46,7 +51,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		sources := getServers(b, network)
 		file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
 		storetest.RequireNoError(b, err)
-		history := newProductionHistory(file.ID, *catchUpEntryCount)
+		history := newProductionHistory(file.ID, file.GetRetention(), *catchUpEntryCount)
 		runDevnet("down")
 		for _, scheme := range schemes {
 			template := history.writeStore(b, scheme, keyspace.FullSet(), history.present)
@@ -85,7 +90,6 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.ReportMetric(comeback.lastCPUSeconds, "returner-CPU-s")
 		b.ReportMetric(comeback.byteCount/1e6, "return-MB")
 		runDevnet("down")
-		storetest.RequireNoError(b, os.RemoveAll(network.Directory))
 	}
 }
 
@@ -95,6 +99,8 @@ type usage struct {
 	cpuSeconds, byteCount float64
 	// lastCPUSeconds is the part of cpuSeconds of the server that was added last.
 	lastCPUSeconds float64
+	// calls has the counts, bytes and timeouts of the calls, by metric.
+	calls map[string]float64
 }
 
 // measureEvent returns the duration of event, and the usage from its start until the servers are idle.
@@ -106,6 +112,11 @@ func measureEvent(b *testing.B, network driver.Network, event func()) usage {
 	b.Logf("measured from %s for %v, with idle rates of %.3f CPU s/s and %.0f B/s", startTime.Format(time.TimeOnly), duration, idleRate.cpuSeconds, idleRate.byteCount)
 	after, _ := waitUntilIdle(b, network)
 	seconds := time.Since(startTime).Seconds()
+	for _, metric := range slices.Sorted(maps.Keys(after.calls)) {
+		if count := after.calls[metric] - before.calls[metric]; count > 0 && testing.Verbose() {
+			b.Logf("%12.0f %s", count, metric)
+		}
+	}
 	return usage{
 		duration:       duration,
 		cpuSeconds:     after.cpuSeconds - before.cpuSeconds - idleRate.cpuSeconds*seconds,
@@ -134,6 +145,7 @@ func waitUntilIdle(b *testing.B, network driver.Network) (total, rate usage) {
 
 func getUsage(b *testing.B, servers devnet.Peers) (total usage) {
 	const ticksPerSecond, userTimeIndex, headerSize = 100, 11, 28
+	total.calls = map[string]float64{}
 	for _, server := range servers {
 		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", server.PID))
 		storetest.RequireNoError(b, err)
@@ -148,6 +160,9 @@ func getUsage(b *testing.B, servers devnet.Peers) (total usage) {
 			_, rest, _ := strings.Cut(string(metrics), "\nwayfern_network_"+name+"_total ")
 			value, _, _ := strings.Cut(rest, "\n")
 			return parseNumber(b, value)
+		}
+		for _, match := range callMetricPattern.FindAllStringSubmatch(string(metrics), -1) {
+			total.calls[match[1]] += parseNumber(b, match[2])
 		}
 		total.byteCount += getCounter("sent_bytes") + headerSize*getCounter("sent_packets")
 	}

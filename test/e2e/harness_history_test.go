@@ -36,7 +36,7 @@ type announcedClaim struct {
 	deadline  int64
 }
 
-func newProductionHistory(network identity.NetworkID, entryCount int) *productionHistory {
+func newProductionHistory(network identity.NetworkID, retention time.Duration, entryCount int) *productionHistory {
 	const renewalHourCount, refreshHourCount, serialStride = 22, 24, 150
 	production, now := storetest.NewProductionServer(nil, 0), time.Now()
 	providerCount := storetest.LargeProviderCount + entryCount*production.SmallProviderCount/production.EntryCount
@@ -54,21 +54,25 @@ func newProductionHistory(network identity.NetworkID, entryCount int) *productio
 		}
 	})
 	h := &productionHistory{network: network, startTime: now, present: make([]announcedClaim, entryCount), hourEarlier: make([]announcedClaim, entryCount)}
+	earlierCount := entryCount - entryCount*21/1000
 	runInParallel(entryCount, func(index int) {
 		provider := rand.IntN(storetest.LargeProviderCount)
 		if index%2 == 1 {
 			provider = storetest.LargeProviderCount + rand.IntN(providerCount-storetest.LargeProviderCount)
 		}
+		if index >= earlierCount { // a new claim needs a new lease
+			provider -= provider % renewalHourCount
+		}
 		hash := sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		multihash := append([]byte{0x12, 0x20}, hash[:]...)
 		claim := record.NewClaim(network, keys[provider], leases[provider].Serials[0].First+uint64(index)*serialStride, multihash)
-		deadline := now.Add(time.Duration(96-index%refreshHourCount)*time.Hour - rand.N(time.Hour)).UnixMilli()
+		deadline := now.Add(retention - time.Duration(index%refreshHourCount)*time.Hour - rand.N(time.Hour)).UnixMilli()
 		h.present[index], h.hourEarlier[index] = announcedClaim{multihash, claim, leases[provider], deadline}, announcedClaim{multihash, claim, earlierLeases[provider], deadline}
 		if index%refreshHourCount == 0 {
 			h.hourEarlier[index].deadline -= (refreshHourCount * time.Hour).Milliseconds()
 		}
 	})
-	h.hourEarlier = h.hourEarlier[:entryCount-entryCount*21/1000]
+	h.hourEarlier = h.hourEarlier[:earlierCount]
 	return h
 }
 

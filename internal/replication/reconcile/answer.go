@@ -66,44 +66,53 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 }
 
 func (a *answer) compareDigest(index int, part wire.Part) error {
-	local, err := a.local.takeInventory(part.Range, a.namer, part.CellCount > 0)
-	defer local.release()
+	local, err := a.local.takeInventory(part.Range, a.namer, 0)
+	defer func() { local.release() }()
 	if err != nil || local.digest == part.Digest {
 		return err
 	}
-	difference := wire.Difference{PartIndex: index, Digest: local.digest}
-	if local.digest.Entries.Count > 0 {
-		if difference.MinLifetime = local.minExpiry - a.request.Cutoff; part.CellCount > 0 {
-			difference.Sketch = sketch.New(local.symbols, part.CellCount)
-		}
+	difference := wire.Difference{PartIndex: index}
+	if digest := local.digest; digest.Entries.Count > 0 && isSketchUseful(digest, part.Digest, part.CellCount) {
+		local.release()
+		local, err = a.local.takeSymbols(part.Range, a.namer, digest)
+		difference.Sketch = sketch.New(local.symbols, part.CellCount)
+	}
+	if difference.Digest = local.digest; local.digest.Entries.Count > 0 {
+		difference.MinLifetime = local.minExpiry - a.request.Cutoff
 	}
 	a.differences = append(a.differences, difference)
-	return nil
+	return err
 }
 
 // compareListed notes which listed records this server needs, and which of its own the caller does.
 func (a *answer) compareListed(part wire.Part) error {
+	// minLifetimes has the lowest of the local entries with each listed symbol, or of that provider.
 	var symbols sketch.Set
-	indexes := make(map[uint64]int, len(part.Records))
-	for index, listed := range part.Records {
+	listedLifetimes, minLifetimes := make(map[uint64]int64, len(part.Records)), map[uint64]int64{}
+	for _, listed := range part.Records {
 		symbols.Add(listed.Symbol)
-		indexes[listed.Symbol] = index
+		listedLifetimes[listed.Symbol] = listed.Lifetime
 	}
-	isMissing := slices.Repeat([]bool{true}, len(part.Records))
+	noteLifetime := func(symbol uint64, entry *store.IndexEntry) (lifetime int64) {
+		lifetime = a.namer.newListedRecord(entry, a.request.Cutoff).Lifetime
+		if previous, exists := minLifetimes[symbol]; !exists || lifetime < previous {
+			minLifetimes[symbol] = lifetime
+		}
+		return lifetime
+	}
 	// current has the entries that the caller has with as late a lease, and currentOffsets their offsets.
 	var current, currentOffsets sketch.Set
 	compare := func(entries []store.IndexEntry) bool {
 		for i := range entries {
 			entry := &entries[i]
-			symbol, leaseSymbol := a.namer.nameEntry(entry), a.namer.nameLease(&entry.LeaseDigest)
-			if a.selectEntry(entry, symbol, leaseSymbol); symbols.Contains(leaseSymbol) {
-				isMissing[indexes[leaseSymbol]] = false
-			}
-			if !symbols.Contains(symbol) {
+			symbol := a.namer.nameEntry(entry)
+			if a.selectEntry(entry, symbol); len(part.Records) == 0 {
 				continue
 			}
-			ours, theirs := a.namer.newListedRecord(entry, a.request.Cutoff).Lifetime, part.Records[indexes[symbol]].Lifetime
-			if isMissing[indexes[symbol]] = ours < theirs; ours <= theirs {
+			if provider := a.namer.nameProvider(&entry.Provider); symbols.Contains(provider) {
+				noteLifetime(provider, entry)
+			}
+			if symbols.Contains(symbol) && noteLifetime(symbol, entry) <= listedLifetimes[symbol] {
 				current.Add(symbol)
 				currentOffsets.Add(entry.Offset)
 			}
@@ -115,7 +124,11 @@ func (a *answer) compareListed(part wire.Part) error {
 			return err
 		}
 	}
-	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords || a.request.Selection != nil {
+	for _, listed := range part.Records {
+		lifetime, exists := minLifetimes[listed.Symbol]
+		a.isMissing = append(a.isMissing, exists && lifetime < listed.Lifetime || !exists && !isLeaseSymbol(listed.Symbol))
+	}
+	if !a.request.NeedsRecords || a.request.Selection != nil {
 		return nil
 	}
 	isCurrent := func(position *keyspace.Position, computeFingerprint func() uint64) bool {
@@ -141,11 +154,11 @@ func (a *answer) compareListed(part wire.Part) error {
 }
 
 // selectEntry stops one beyond a page, which shows that the reply is truncated.
-func (a *answer) selectEntry(entry *store.IndexEntry, symbol, leaseSymbol uint64) {
+func (a *answer) selectEntry(entry *store.IndexEntry, symbol uint64) {
 	if a.selectors.Contains(symbol&math.MaxUint32) && len(a.selectedEntries) <= a.pageSize {
 		a.selectedEntries = append(a.selectedEntries, *entry)
 	}
-	if a.selectors.Contains(leaseSymbol&math.MaxUint32) && len(a.leaseUsers) <= a.pageSize && a.selectedLeases.Add(leaseSymbol) {
+	if leaseSymbol := a.namer.nameLease(&entry.LeaseDigest); a.selectors.Contains(leaseSymbol&math.MaxUint32) && len(a.leaseUsers) <= a.pageSize && a.selectedLeases.Add(leaseSymbol) {
 		a.leaseUsers = append(a.leaseUsers, *entry)
 	}
 }

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,25 +13,38 @@ import (
 // maxSessionInvalidCount ends a session with a server that makes up claims. A correct one has deleted most of them by then.
 const maxSessionInvalidCount = 1 << 15
 
-// noteInvalid queues the names of the server's invalid entries for the next request. They fail no session: a
-// correct server holds those that their own provider wrote, and a faulty one could as well have omitted records.
-func (s *Session) noteInvalid(names []wire.EntryName) error {
+// invalidEntries is the entries of a server whose claims have failed this one's check. A correct server may hold
+// some, which their own provider wrote, so they fail no session. But one must not stand in for a true record.
+type invalidEntries struct {
+	// unnamed has yet to be named to the server. count includes those that have been.
+	unnamed []wire.EntryName
+	count   int
+}
+
+// noteInvalid queues the names of the invalid entries of pulled for the next request.
+func (s *Session) noteInvalid(pulled *pulledPage, names []wire.EntryName) error {
 	if len(names) == 0 {
 		return nil
 	}
 	s.Logger.Debug("a source has sent invalid claims", "keyspace", s.Version, "source", s.Server.ID, "count", len(names))
 	s.downloads.pageLimits.endStream(s.Server.ID) // each takes 9 times as long to check
-	if s.invalidCount += len(names); s.invalidCount > maxSessionInvalidCount {
-		return fmt.Errorf("the server has sent %d invalid claims, expected at most %d", s.invalidCount, maxSessionInvalidCount)
+	if s.invalid.count += len(names); s.invalid.count > maxSessionInvalidCount {
+		return fmt.Errorf("the server has sent %d invalid claims, expected at most %d", s.invalid.count, maxSessionInvalidCount)
 	}
-	s.invalidEntries = append(s.invalidEntries, names...)
+	if pulled.selected != nil && slices.ContainsFunc(names, func(name wire.EntryName) bool {
+		return !pulled.selected.Contains(pulled.namer.nameFingerprint(name.Offset, name.Fingerprint))
+	}) {
+		return errors.New("the server has sent an invalid claim that its sketch did not have")
+	}
+	// By the next pass a correct server has deleted them, and one that has forged a page still shows the true records.
+	s.invalid.unnamed, s.needsPass = append(s.invalid.unnamed, names...), s.needsPass || pulled.selected == nil
 	return nil
 }
 
-// takeInvalidEntries returns the names for one request.
-func (s *Session) takeInvalidEntries() (names []wire.EntryName) {
-	count := min(len(s.invalidEntries), wire.MaxInvalidCount)
-	names, s.invalidEntries = s.invalidEntries[:count:count], s.invalidEntries[count:]
+// takeUnnamed returns the names for one request.
+func (e *invalidEntries) takeUnnamed() (names []wire.EntryName) {
+	count := min(len(e.unnamed), wire.MaxInvalidCount)
+	names, e.unnamed = e.unnamed[:count:count], e.unnamed[count:]
 	return names
 }
 

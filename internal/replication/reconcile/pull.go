@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -16,8 +17,11 @@ const maxVerifiedCount = 2048
 // pulledPage is the records of one reply, and the result of storing them.
 type pulledPage struct {
 	records []record.Record
-	// leases has those that a selective round has asked for.
+	// leases has those of a selective round, which need no entry.
 	leases []*record.Lease
+	// selected is nil unless the round is selective, and then has its symbols.
+	selected *sketch.Set
+	namer    *namer
 	// symbols has those of the records and leases of a selective round.
 	symbols []uint64
 	// entryCount is the entries of the reply that need no further request, and last, which may be nil, the last of them.
@@ -72,18 +76,14 @@ func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPa
 	})
 }
 
-// nameSelected sets symbols, and leases to those of received that r has selected.
+// nameSelected sets the fields of a selective round.
 func (p *pulledPage) nameSelected(r *round, received []*record.Lease) {
-	isSelected := make(map[uint64]bool, r.selectedCount)
+	p.selected, p.namer = &sketch.Set{}, r.namer
 	for _, local := range r.locals {
-		for _, symbol := range local.selected {
-			isSelected[symbol] = true
-		}
+		p.selected.AddAll(local.selected)
 	}
 	for _, lease := range received {
-		if symbol := r.namer.nameLease(new(lease.ComputeDigest())); isSelected[symbol] {
-			p.leases, p.symbols = append(p.leases, lease), append(p.symbols, symbol)
-		}
+		p.leases, p.symbols = append(p.leases, lease), append(p.symbols, r.namer.nameLease(new(lease.ComputeDigest())))
 	}
 	for i := range p.records {
 		p.symbols = append(p.symbols, r.namer.nameRecord(&p.records[i]))
@@ -125,7 +125,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 		s.traffic.RecordCount += int64(pulled.entryCount)
 		s.Outcome.PulledCount, s.defect = s.Outcome.PulledCount+max(len(pulled.records), len(pulled.leases)), cmp.Or(s.defect, lateDefect, lateLeaseDefect)
 		s.movedLeases.AddAll(slices.DeleteFunc(slices.Clone(pulled.symbols), func(symbol uint64) bool { return !isLeaseSymbol(symbol) }))
-		if s.proceed(s.noteInvalid(names)) {
+		if s.proceed(s.noteInvalid(pulled, names)) {
 			done(pulled)
 		}
 	})

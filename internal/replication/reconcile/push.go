@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -40,10 +41,20 @@ func (s *Session) pushMissing(r *round, missing []byte, next func()) {
 		}
 	}
 	var records []record.Record
+	isLeaseReplaced := false
 	s.offload(func() (err error) {
 		records, err = s.Local.readRecords(entries)
+		var readLeases sketch.Set
+		for _, lease := range record.CollectLeases(records) {
+			readLeases.Add(n.nameLease(new(lease.ComputeDigest())))
+		}
+		// A renewal of the entry that stands for a lease need not cover the other entries of that lease.
+		isLeaseReplaced = slices.ContainsFunc(entries, func(entry store.IndexEntry) bool { return !readLeases.Contains(n.nameLease(&entry.LeaseDigest)) })
 		return err
-	}, func() { s.pushRecords(records, next) })
+	}, func() {
+		s.needsPass = s.needsPass || isLeaseReplaced && !s.CanPull // a later repair finds what one that pulls has left
+		s.pushRecords(records, next)
+	})
 }
 
 // pushRanges sends up to pageCount pages of the local records in ranges, and then runs next.

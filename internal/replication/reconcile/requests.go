@@ -30,7 +30,7 @@ func (s *Session) sendRound(r *round) {
 		NeedsSource:    s.NeedsSource,
 		IsUrgent:       s.IsUrgent,
 		IsStream:       r.isStream,
-		InvalidEntries: s.takeInvalidEntries(),
+		InvalidEntries: s.invalid.takeUnnamed(),
 		Salt:           r.salt,
 		Parts:          r.parts,
 		Purpose:        s.purpose,

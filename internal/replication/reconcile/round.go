@@ -117,8 +117,13 @@ func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err erro
 	if d.stage == stageLeasesMoved && !d.needsRecheck(r.now) {
 		return true, nil
 	}
-	local, err := s.Local.takeInventory(d.bounds, r.namer, d.sketch != nil || d.stage == stageDecoded)
-	defer local.release()
+	local, err := s.Local.takeInventory(d.bounds, r.namer, 0)
+	defer func() { local.release() }()
+	// Most ranges have become equal, and a second scan costs less than the memory for their symbols.
+	if digest := local.digest; err == nil && digest != d.remote && (d.sketch != nil || d.stage == stageDecoded) {
+		local.release()
+		local, err = s.Local.takeSymbols(d.bounds, r.namer, digest)
+	}
 	localCount, remoteCount := local.digest.Entries.Count, d.remote.Entries.Count
 	switch d.localCount = localCount; {
 	case err != nil:
@@ -159,6 +164,8 @@ func (d *difference) setDecoded(s *Session, decoded *sketch.Difference, localMin
 	remoteMinExpiry := d.minExpiry
 	d.stage, d.sketch, d.minExpiry = stageDecoded, nil, math.MaxInt64
 	if s.CanPull {
+		// The entries come first, since they bring many of the leases.
+		slices.SortStableFunc(decoded.RemoteOnly, func(a, b uint64) int { return int(a&1) - int(b&1) })
 		if d.remoteOnly = decoded.RemoteOnly; slices.ContainsFunc(d.remoteOnly, isLeaseSymbol) {
 			d.minExpiry = localMinExpiry
 		}
@@ -256,8 +263,7 @@ func (r *round) addSelection(s *Session, d *difference, local *inventory) (hasRo
 	next, selected := *d, d.remoteOnly[:min(len(d.remoteOnly), r.pageSize-r.selectedCount)]
 	next.remoteOnly = d.remoteOnly[len(selected):]
 	part, offered := wire.Part{Range: d.bounds, IsListed: true}, []store.IndexEntry(nil)
-	// The server's leases come first, since they replace most of the local ones that differ.
-	if len(d.localOnly) > 0 && !slices.ContainsFunc(d.remoteOnly, isLeaseSymbol) {
+	if len(d.localOnly) > 0 {
 		count := min(len(d.localOnly), wire.MaxListSize)
 		part.Records, offered, err = r.listOffers(s, d.bounds, d.localOnly[:count])
 		next.localOnly = d.localOnly[count:]
@@ -281,7 +287,8 @@ func (r *round) listOffers(s *Session, bounds record.Range, symbols []uint64) (l
 				listed, offered = append(listed, r.namer.newListedRecord(entry, r.cutoff)), append(offered, *entry)
 			}
 			if symbol := r.namer.nameLease(&entry.LeaseDigest); expected.Contains(symbol) && found.Add(symbol) {
-				listed, offered = append(listed, wire.ListedRecord{Symbol: symbol}), append(offered, *entry)
+				offer := wire.ListedRecord{Symbol: r.namer.nameProvider(&entry.Provider), Lifetime: r.namer.newListedRecord(entry, r.cutoff).Lifetime}
+				listed, offered = append(listed, offer), append(offered, *entry)
 			}
 		}
 		return len(listed) < len(symbols)

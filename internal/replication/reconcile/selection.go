@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -126,18 +127,30 @@ func (s Selection) scanOffsets(bounds record.Range, visit func([]store.IndexEntr
 	return nil
 }
 
-// takeInventory returns the inventory of bounds, which the caller must release even after an error.
-func (s Selection) takeInventory(bounds record.Range, n *namer, needsSymbols bool) (*inventory, error) {
-	local := acquireInventory(n, needsSymbols)
+// takeInventory returns the inventory of bounds, which the caller must release even after an error. symbolCount is as for acquireInventory.
+func (s Selection) takeInventory(bounds record.Range, n *namer, symbolCount int) (*inventory, error) {
+	local := acquireInventory(n, symbolCount)
 	return local, s.scanOffsets(bounds, local.addEntries, func(keys keyspace.Set, first, last uint64, cutoff int64, _ func([]store.IndexEntry) bool) error {
 		return s.records.ScanFingerprints(keys, first, last, cutoff, local.addBatch)
 	})
 }
 
 func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, error) {
-	local, err := s.takeInventory(bounds, n, false)
+	local, err := s.takeInventory(bounds, n, 0)
 	defer local.release()
 	return local.digest, err
+}
+
+// takeSymbols is takeInventory with the symbols, for bounds that have just had digest.
+func (s Selection) takeSymbols(bounds record.Range, n *namer, digest wire.Digest) (*inventory, error) {
+	const spareCount = 64 // for the writes since
+	return s.takeInventory(bounds, n, countSymbols(digest)+spareCount)
+}
+
+// isSketchUseful is false if the counts of two digests show that a sketch of cellCount cells would neither decode nor change the next step.
+func isSketchUseful(a, b wire.Digest, cellCount int) bool {
+	isList := min(countSymbols(a), countSymbols(b)) <= 2*cellCount
+	return cellCount > 0 && (isList || getDistance(a.Entries.Count, b.Entries.Count) <= sketch.MaxCellCount)
 }
 
 // listEntries returns the entries in bounds that isListed accepts, and stops soon after maxCount.

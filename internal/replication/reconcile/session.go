@@ -24,6 +24,8 @@ const (
 	// maxRoundCount, enough for the default quota, ends a session with a server
 	// that makes up records.
 	maxRoundCount = 1 << 16
+	// maxPassCount bounds how often a session compares all its keys.
+	maxPassCount = 3
 )
 
 // errObsolete ends a session whose isObsolete has returned true.
@@ -76,9 +78,10 @@ type Session struct {
 	salt uint64
 	// movedLeases has the symbols of the leases that have moved either way. Many ranges use each.
 	movedLeases sketch.Set
-	// invalidEntries has yet to be named to the server. invalidCount includes those that have been.
-	invalidEntries []wire.EntryName
-	invalidCount   int
+	invalid     invalidEntries
+	// needsPass means that a record may have been left out, so all keys are compared again. passCount counts that.
+	needsPass bool
+	passCount int
 	// storing is the streamed page that is not durable yet, or nil.
 	storing *storingPage
 	// repeatCount is the ranges that were asked for again because a lease had changed.
@@ -251,8 +254,11 @@ func (s *Session) startRound() {
 		s.storing.next = s.startRound
 		s.releaseDownload()
 		return
-	case isCompared && len(s.invalidEntries) > 0:
+	case isCompared && len(s.invalid.unnamed) > 0:
 		s.sendRound(s.newRound())
+		return
+	case isCompared && s.needsPass:
+		s.startNextPass()
 		return
 	case isCompared:
 		s.finish(nil)
@@ -266,6 +272,15 @@ func (s *Session) startRound() {
 	} else if s.renewDownload() {
 		s.requestPlan()
 	}
+}
+
+func (s *Session) startNextPass() {
+	if s.passCount++; s.passCount == maxPassCount {
+		s.finish(fmt.Errorf("invalid claims or replaced leases have interrupted each of %d passes", maxPassCount))
+		return
+	}
+	s.needsPass, s.movedLeases, s.pending = false, sketch.Set{}, []difference{{bounds: s.bounds}}
+	s.startRound()
 }
 
 // setPending keeps the ranges in ascending order. The session then goes depth first, so that few are pending.
@@ -318,6 +333,10 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 	}
 	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 && reply.Differences[0].Digest.Entries.Count >= minConfirmedCount {
 		s.addWitness()
+		// The session waits for its turn before it scans again.
+		if reply.Differences[0].Digest.Entries.Count-r.localCount > pageSize {
+			s.lastLoad = maxRoundLoad
+		}
 	}
 	if keys := s.selectKeys(reply); keys != s.Local.Keys {
 		s.Local.Keys, s.bounds = keys, record.NewPrefixRange(keys.GetEnclosingPrefix())

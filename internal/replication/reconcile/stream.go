@@ -193,7 +193,7 @@ func (p *streamedPage) parse() {
 	}
 	validator := s.NewCopyValidator()
 	s.offload(func() (err error) {
-		batch := record.Batch{Entries: slices.Clone(p.reply.Batch.Entries[:len(indexes)]), Deadlines: p.reply.Batch.Deadlines}
+		batch := record.Batch{Entries: p.reply.Batch.Entries[:len(indexes)], Deadlines: p.reply.Batch.Deadlines}
 		for i, index := range indexes {
 			claim, lease := &batch.Entries[i].Claim, p.leases[index]
 			claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}

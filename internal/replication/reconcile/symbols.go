@@ -36,6 +36,11 @@ func (n *namer) nameLease(digest *record.LeaseDigest) uint64 {
 	return n.hasher.Hash(binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])) | 1
 }
 
+// nameProvider returns the symbol under which a lease of provider is offered.
+func (n *namer) nameProvider(provider *record.ProviderKey) uint64 {
+	return n.nameLease((*record.LeaseDigest)(provider))
+}
+
 func isLeaseSymbol(symbol uint64) bool { return symbol&1 == 1 }
 
 func (n *namer) newListedRecord(entry *store.IndexEntry, cutoff int64) wire.ListedRecord {
@@ -77,11 +82,11 @@ type inventory struct {
 
 var inventoryPool = sync.Pool{New: func() any { return &inventory{} }}
 
-// acquireInventory returns an empty inventory, which the caller must release.
-func acquireInventory(n *namer, hasSymbols bool) *inventory {
+// acquireInventory returns an empty inventory, which the caller must release. It keeps the symbols unless symbolCount, their expected number, is 0.
+func acquireInventory(n *namer, symbolCount int) *inventory {
 	v, _ := inventoryPool.Get().(*inventory)
 	v.leases.Clear()
-	*v = inventory{namer: n, minExpiry: math.MaxInt64, symbols: v.symbols[:0], hasSymbols: hasSymbols, leases: v.leases}
+	*v = inventory{namer: n, minExpiry: math.MaxInt64, symbols: slices.Grow(v.symbols[:0], symbolCount), hasSymbols: symbolCount > 0, leases: v.leases}
 	return v
 }
 
@@ -118,7 +123,7 @@ func countSymbols(digest wire.Digest) int { return digest.Entries.Count + digest
 // DescribeRecords returns the two forms in which a request with salt and cutoff describes
 // records, which are all that the caller has in bounds and at most wire.MaxListSize.
 func DescribeRecords(records []record.Record, bounds record.Range, salt uint64, cutoff int64) (digest, list wire.Part) {
-	entries, local := newIndexEntries(records), acquireInventory(newNamer(salt), false)
+	entries, local := newIndexEntries(records), acquireInventory(newNamer(salt), 0)
 	defer local.release()
 	local.addEntries(entries)
 	return wire.Part{Range: bounds, Digest: local.digest}, newListedPart(bounds, entries, local.namer, cutoff)

@@ -174,7 +174,7 @@ type statement struct {
 
 // newStatement blocks.
 func (c *confirmation) newStatement(keys keyspace.Set) statement {
-	local, indexes := acquireInventory(newNamer(c.request.Salt), true), make([]int, 0, len(c.records))
+	local, indexes := acquireInventory(newNamer(c.request.Salt), 2*len(c.batch.Offsets)), make([]int, 0, len(c.records))
 	defer local.release()
 	// The records and the local entries each ascend.
 	for _, run := range [][2]int{{0, len(c.records)}, {len(c.records), len(c.batch.Offsets)}} {

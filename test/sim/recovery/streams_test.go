@@ -170,11 +170,12 @@ func TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt(t *testing.T) {
 	}
 }
 
-// The source changes its pages only, so its own digests show nothing.
+// The source changes its pages only, so its own digests show nothing. No other server has a third of its records.
 func TestSourceThatForgesItsStreamDisplacesNoRecord(t *testing.T) {
 	const recordCount = 3000
 	n, servers := newUnrepairedNetwork(t)
-	plantMany(n, recordCount, servers)
+	plantMany(n, recordCount*2/3, servers)
+	plantMany(n, recordCount/3, servers[:1])
 	preferSource(n, servers, servers[0])
 	forgedCount := 0
 	servers[0].Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
@@ -267,6 +268,32 @@ func TestMissedRenewalIsOneDifference(t *testing.T) {
 	n.Run(time.Second)
 	if expectExpiries(n, returning, recordCount, minExpiry); entryCount > 0 || byteCount > maxByteCount {
 		t.Errorf("the replies had %d entries and %d bytes, expected 0 and at most %d", entryCount, byteCount, maxByteCount)
+	}
+}
+
+// The leaving server has two leases of one provider. The others have a later one for some entries of the first, and an earlier one for the rest.
+func TestHandoffPushesALeaseOnlyIfItExtendsAnEntry(t *testing.T) {
+	const recordCount = 200
+	n, servers := newUnrepairedNetwork(t)
+	now, lifetime := n.Now(), simtest.RecordLifetime
+	stale, mixed := newSigner(n, 0), newSigner(n, 1)
+	putCopies(n, servers, stale.newRecords(n.NewContents(recordCount), now.Add(lifetime/4)))
+	putCopies(n, servers, mixed.newRecords(n.NewContents(recordCount), now.Add(lifetime/4)))
+	partial := mixed.newLease(now.Add(lifetime))
+	partial.Serials[0].Last = partial.Serials[0].First + recordCount - 2
+	partial.Sign(n.Config.ID, mixed.key)
+	putCopies(n, servers[1:], nil, stale.newLease(now.Add(lifetime)), partial)
+	putCopies(n, servers[:1], nil, mixed.newLease(now.Add(lifetime/2)))
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if push, isPush := message.(*wire.Store); isPush && (len(push.Batch.Entries) > 1 || push.Batch.Leases[0].Provider != mixed.key.ID()) {
+			t.Errorf("a push has %d entries and a lease of %s, expected one of %s", len(push.Batch.Entries), push.Batch.Leases[0].Provider, mixed.key.ID())
+		}
+	}
+	n.Stop(servers[0])
+	if holders := slices.DeleteFunc(servers[1:], func(server *simulation.Node) bool {
+		return len(storetest.ScanAll(t, server.Disk.Stores[simtest.OldVersion], now.Add(lifetime/3).UnixMilli())) < 2*recordCount
+	}); len(holders) < 3 {
+		t.Errorf("%d servers have the later lease of every entry, expected at least 3", len(holders))
 	}
 }
 
