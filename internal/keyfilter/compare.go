@@ -156,38 +156,3 @@ func (s *Selection) AppendSplit(parts []Part, whole Part) []Part {
 	})
 	return append(parts, part)
 }
-
-// Difference answers another server's parts, which are in ascending order.
-type Difference struct {
-	// Entries has all of each differing part that is not in NeedsSplit, up to Last.
-	Entries Entries
-	// NeedsSplit is the ascending indexes of the differing parts that are too large to send.
-	NeedsSplit []int
-	// Last is where the comparison ended.
-	Last Fingerprint
-}
-
-// Compare returns the difference from parts, with at most maxCount entries, which must be positive.
-func (s *Selection) Compare(parts []Part, maxCount int) (difference Difference) {
-	for index, part := range parts {
-		if part.Count > 0 {
-			own := s.ComputePart(part.Range)
-			if own == part || own.Count == 0 {
-				continue
-			}
-			if part.Count > MaxUnsplitCount && part.Count >= own.Count/2 {
-				difference.NeedsSplit = append(difference.NeedsSplit, index)
-				continue
-			}
-		}
-		s.scan(part.Range, func(entry Entry) bool {
-			difference.Entries, difference.Last = append(difference.Entries, entry), entry.Fingerprint
-			return len(difference.Entries) < maxCount
-		})
-		if len(difference.Entries) == maxCount {
-			return difference
-		}
-	}
-	difference.Last = MaxFingerprint
-	return difference
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec/codectest"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/sketch"
 )
 
 func fillTables(random *rand.Rand, count int, tables ...*Table) {
@@ -27,7 +28,7 @@ func TestSelectionHasEachFingerprintOfItsKeys(t *testing.T) {
 	keys := keyspace.Prefix{}.Child(0).Child(1).Set().Union(partial.Set()).Subtract(all[2000].Fingerprint.GetPrefix().Set())
 	expected := slices.DeleteFunc(all, func(entry Entry) bool { return keys.Intersect(entry.Fingerprint.GetPrefix().Set()).IsEmpty() })
 	selection := Selection{Filter: table, Keys: keys}
-	if actual := selection.Compare([]Part{{Range: Range{0, MaxFingerprint}}}, MaxEntryCount).Entries; !slices.Equal(actual, expected) {
+	if actual := selection.Compare([]Probe{{Part: Part{Range: Range{0, MaxFingerprint}}}}, MaxEntryCount).Entries; !slices.Equal(actual, expected) {
 		t.Errorf("the selection has %d entries, expected %d", len(actual), len(expected))
 	}
 }
@@ -46,17 +47,35 @@ func TestComparisonLocatesEachLaterTime(t *testing.T) {
 		raise(&raised)
 		source.Add(raised)
 		remote, local := Selection{source, keyspace.FullSet(), 0, 7}, Selection{copied, keyspace.FullSet(), 0, 7}
-		var received Entries
-		for parts := []Part{local.ComputePart(Range{0, MaxFingerprint})}; len(parts) > 0; {
-			difference, compared := remote.Compare(parts, MaxEntryCount), parts
-			received, parts = append(received, difference.Entries...), nil
-			for _, index := range difference.NeedsSplit {
-				parts = local.AppendSplit(parts, compared[index])
-			}
+		whole := Range{0, MaxFingerprint}
+		if difference := remote.Compare([]Probe{{Part: local.ComputePart(whole)}}, MaxEntryCount); len(difference.Open) != 1 || len(difference.Entries) > 0 {
+			t.Errorf("with %s a digest gets %+v, expected an open probe", name, difference)
 		}
-		if !slices.Contains(received, raised) || len(received) > MaxUnsplitCount+1 {
-			t.Errorf("with %s the comparison sent %v, expected %v among at most %d entries", name, received, raised, MaxUnsplitCount+1)
+		if difference := remote.Compare([]Probe{local.NewSketchProbe(whole, 32)}, MaxEntryCount); len(difference.Open) > 0 || !slices.Equal(difference.Entries, Entries{raised}) {
+			t.Errorf("with %s a sketch gets %+v, expected only %v", name, difference, raised)
 		}
+	}
+}
+
+// raisingFilter raises the expiry of entry whenever a scan has ended, as concurrent intents would.
+type raisingFilter struct {
+	*Table
+	entry Entry
+}
+
+func (f *raisingFilter) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool) {
+	f.Table.Scan(first, last, cutoff, visit)
+	f.entry.Expiry += 1000
+	f.Add(f.entry)
+}
+
+func TestComparisonSendsAnEntryThatIsRaisedMeanwhile(t *testing.T) {
+	source, copied := &raisingFilter{&Table{}, Entry{Fingerprint: 9, Expiry: 1000}}, &Table{}
+	fillTables(rand.New(rand.NewPCG(4, 4)), 1000, source.Table, copied)
+	source.Add(source.entry)
+	remote, local := Selection{source, keyspace.FullSet(), 0, 7}, Selection{copied, keyspace.FullSet(), 0, 7}
+	if entries := remote.Compare([]Probe{local.NewSketchProbe(Range{0, MaxFingerprint}, 32)}, MaxEntryCount).Entries; len(entries) != 1 || entries[0].Fingerprint != 9 {
+		t.Errorf("the comparison sent %v, expected the entry of fingerprint 9", entries)
 	}
 }
 
@@ -101,4 +120,6 @@ func TestLabelsDifferUnderAPrefix(t *testing.T) {
 	}
 }
 
-func FuzzPart(f *testing.F) { codectest.FuzzRoundTrip(f, &Part{Range{5, MaxFingerprint}, 3, 1 << 63}) }
+func FuzzProbe(f *testing.F) {
+	codectest.FuzzRoundTrip(f, &Probe{Part{Range{5, MaxFingerprint}, 3, 1 << 63}, sketch.New([]uint64{1, 2, 3}, 4)})
+}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxFilterPartCount is the highest number of parts in a PullFilter.
-	MaxFilterPartCount = 1024
+	// MaxFilterProbeCount is the highest number of probes in a PullFilter.
+	MaxFilterProbeCount = 1024
 	// MaxFilterLabelCount allows for the keys whose records have ended within the retention: two for each live one.
 	MaxFilterLabelCount = 3 * MaxGroupCount
 )
@@ -25,8 +25,8 @@ type PullFilter struct {
 	Keys   keyspace.Set
 	Cutoff int64
 	Salt   uint64
-	// Parts is disjoint and in ascending order.
-	Parts []keyfilter.Part
+	// Probes is disjoint and in ascending order.
+	Probes []keyfilter.Probe
 	// MaxEntryCount limits the reply.
 	MaxEntryCount int
 }
@@ -38,7 +38,7 @@ func (m *PullFilter) Code(c *codec.Codec) {
 	m.Keys.Code(c)
 	codec.Uint(c, &m.Cutoff)
 	codec.Uint(c, &m.Salt)
-	codec.Slice(c, &m.Parts, MaxFilterPartCount)
+	codec.Slice(c, &m.Probes, MaxFilterProbeCount)
 	codec.Uint(c, &m.MaxEntryCount)
 }
 
@@ -60,7 +60,7 @@ func (m *PullFilterReply) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Source)
 	codec.Uint(c, &m.FullUntil)
 	m.Difference.Entries.Code(c)
-	codec.SliceFunc(c, &m.Difference.NeedsSplit, MaxFilterPartCount, func(index *int) { codec.Uint(c, index) })
+	codec.Slice(c, &m.Difference.Open, MaxFilterProbeCount)
 	codec.Uint(c, &m.Difference.Last)
 	m.Pause.Code(c)
 }

@@ -16,9 +16,9 @@ func (c *Copier) checkPull(caller host.Caller, request *wire.PullFilter) *wire.F
 	if !c.IsMember(caller.ID, request.Credential) {
 		return wire.NewFailure(wire.FailureForbidden, "only a member may pull the key filter")
 	}
-	for i := 1; i < len(request.Parts); i++ {
-		if request.Parts[i].First <= request.Parts[i-1].Last {
-			return wire.NewFailure(wire.FailureInvalid, "part %d of the request does not follow part %d", i, i-1)
+	for i := 1; i < len(request.Probes); i++ {
+		if request.Probes[i].First <= request.Probes[i-1].Last {
+			return wire.NewFailure(wire.FailureInvalid, "probe %d of the request does not follow probe %d", i, i-1)
 		}
 	}
 	if request.MaxEntryCount < 1 || request.MaxEntryCount > maxPageSize {
@@ -46,7 +46,7 @@ func (c *Copier) AnswerFilterPull(caller host.Caller, request *wire.PullFilter, 
 	filter := c.Records.GetFilter()
 	reply := &wire.PullFilterReply{Source: c.Member.NewFilterSource(request.Keys, request.Context.ViewEpoch)}
 	selection := keyfilter.Selection{Filter: filter, Keys: request.Keys, Cutoff: request.Cutoff, Salt: request.Salt}
-	c.Budget.OffloadRequest(func() { reply.Difference = selection.Compare(request.Parts, request.MaxEntryCount) }, func() {
+	c.Budget.OffloadRequest(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, func() {
 		reply.Context, reply.FullUntil, reply.Pause = c.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), filter.GetFullUntil(), c.Budget.GetPause()
 		send(reply)
 	})

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -19,14 +19,16 @@ import (
 )
 
 const (
-	// minPageSize is the entries of a reply to a pull that is no stream, and maxPageSize about 200 kB of them.
+	// minPageSize is the entries of the first reply, and maxPageSize about 200 kB of them.
 	minPageSize, maxPageSize = 256, 32768
 	// maxMergeCount bounds how long a page delays the other writes of the store.
 	maxMergeCount = 8192
 	// maxRangeCount is the pending ranges of one request, each of which becomes up to 16 parts.
-	maxRangeCount = wire.MaxFilterPartCount / 16
-	// maxSparseCount is the differing ranges up to which a pull is no stream.
-	maxSparseCount = 12
+	maxRangeCount = wire.MaxFilterProbeCount / 16
+	// maxSparseCount is the estimated differences up to which a pull is no stream.
+	maxSparseCount = 2048
+	// maxSketchCount is the sketches of one range after which it is split.
+	maxSketchCount = 3
 	// maxRoundCount ends a pull from a server that makes up entries.
 	maxRoundCount = 1 << 14
 	// maxRetryCount bounds the consecutive failures after which a pull repeats a request.
@@ -36,13 +38,50 @@ const (
 )
 
 // recentShares divide the retention. What a returning server lacks was written last, and so expires last.
-// A stream compares those entries first, since they are dense there, and differ in most ranges of the whole.
+// Its first stream compares those entries first, since sending them all costs less than a sketch of the whole.
 var recentShares = [...]time.Duration{256, 64, 16, 4}
 
-// pendingRange is not compared yet. If needsSplit, the server has found that its Part differs.
+// pendingRange is a range whose difference is not known yet.
 type pendingRange struct {
 	keyfilter.Part
-	needsSplit bool
+	// differenceCount is the server's estimate, or 0 if it has not compared the range.
+	differenceCount int
+	sketchCount     int
+}
+
+// getCellCount returns the size of the range's next sketch, or 0 if it needs a digest or a split.
+// It is twice the estimate, since writes change the difference between two requests.
+func (r *pendingRange) getCellCount() int {
+	cellCount := sketch.GetCellCount(r.Count, min(r.differenceCount, r.Count)<<max(r.sketchCount, 1)+sketch.MinCellCount)
+	if r.differenceCount == 0 || r.Count > keyfilter.MaxSketchedCount || cellCount > sketch.MaxCellCount || r.sketchCount == maxSketchCount {
+		return 0
+	}
+	return cellCount
+}
+
+// round is one request. sketchCounts has the sketches so far of each probe's range.
+type round struct {
+	probes       []keyfilter.Probe
+	sketchCounts []int
+}
+
+// newRound describes ranges. It blocks.
+func newRound(local *keyfilter.Selection, ranges []pendingRange) (r round) {
+	for _, pending := range ranges {
+		var parts []keyfilter.Part
+		switch cellCount := pending.getCellCount(); {
+		case cellCount > 0:
+			r.probes, r.sketchCounts = append(r.probes, local.NewSketchProbe(pending.Range, cellCount)), append(r.sketchCounts, pending.sketchCount+1)
+		case pending.differenceCount > 0:
+			parts = local.AppendSplit(nil, pending.Part)
+		default:
+			parts = append(parts, local.ComputePart(pending.Range))
+		}
+		for _, part := range parts {
+			r.probes, r.sketchCounts = append(r.probes, keyfilter.Probe{Part: part}), append(r.sketchCounts, 0)
+		}
+	}
+	return r
 }
 
 // pull makes the entries of one server's filter durable here.
@@ -82,6 +121,9 @@ func (c *Copier) PullFilter(server identity.Endpoint, keys keyspace.Set, done fu
 		p.pulled = p.pulled.Add(keys.Intersect(c.Member.GetKeys()), coverage.Interval{Last: floor - 1})
 	}
 	p.local = keyfilter.Selection{Filter: c.Records.GetFilter(), Keys: keys, Salt: c.Router.Random().Uint64()}
+	if v.FindMember(server.ID) == nil { // its view may not list this server
+		p.credential = c.GetCredential(nil)
+	}
 	c.runningCounts[server]++
 	p.startPass(c.Router.GetRetentionCutoff())
 }
@@ -93,7 +135,7 @@ func (p *pull) startPass(cutoff int64) {
 
 // startStream compares everything again, since other pulls have run meanwhile.
 func (p *pull) startStream() {
-	p.isStream, p.pageSize = true, 4*minPageSize
+	p.isStream = true
 	p.startPass(p.local.Cutoff)
 }
 
@@ -127,24 +169,20 @@ func (p *pull) sendNextRound() {
 		p.finish(fmt.Errorf("the server still has more entries after %d requests", maxRoundCount))
 		return
 	}
-	ranges, local := p.pending[:min(len(p.pending), maxRangeCount)], p.local
-	p.pending = p.pending[len(ranges):]
-	var parts []keyfilter.Part
-	p.Budget.Offload(func() {
-		for _, pending := range ranges {
-			if pending.needsSplit {
-				parts = local.AppendSplit(parts, pending.Part)
-			} else {
-				parts = append(parts, local.ComputePart(pending.Range))
-			}
-		}
-	}, func() { p.send(parts) })
+	count := 0
+	for cellCount := 0; count < min(len(p.pending), maxRangeCount) && cellCount < sketch.MaxCellCount; count++ {
+		cellCount += p.pending[count].getCellCount()
+	}
+	ranges, local := p.pending[:count], p.local
+	p.pending = p.pending[count:]
+	var r round
+	p.Budget.Offload(func() { r = newRound(&local, ranges) }, func() { p.send(r) })
 }
 
-func (p *pull) send(parts []keyfilter.Part) {
+func (p *pull) send(r round) {
 	request := &wire.PullFilter{
 		Context: p.Router.Directory.NewContext(p.Version, p.view, p.received), Credential: p.credential,
-		Keys: p.local.Keys, Cutoff: p.local.Cutoff, Salt: p.local.Salt, Parts: parts, MaxEntryCount: p.pageSize,
+		Keys: p.local.Keys, Cutoff: p.local.Cutoff, Salt: p.local.Salt, Probes: r.probes, MaxEntryCount: p.pageSize,
 	}
 	if p.roundCount > 1 {
 		request.Context.View = nil // a server of another region never names its epoch
@@ -152,25 +190,27 @@ func (p *pull) send(parts []keyfilter.Part) {
 	timeout, sendTime := p.Router.Network.RequestTimeout, p.Router.Uptime()
 	host.Call(p.Router, p.server, request, timeout<<p.retryCount, func(reply *wire.PullFilterReply, err error) {
 		if err != nil {
-			p.handleFailure(parts, err)
+			p.handleFailure(r, err)
 			return
 		}
 		isFirst := p.received == nil
 		p.Router.Directory.Absorb(&reply.Context)
 		switch p.received, p.retryCount = &reply.Context, 0; {
 		case reply.Source == nil && isFirst && reply.Context.ViewEpoch < p.view.Epoch:
-			p.send(parts) // with the view
+			p.send(r) // with the view
 			return
 		case reply.Source == nil || p.source != nil && reply.Source.Generation != p.source.Generation:
 			p.source = nil
 		case p.roundCount == 1:
 			p.source, err = reply.Source, checkCoverage(request.Keys, reply.Source.Coverage)
 		}
-		if err = cmp.Or(err, p.addPending(parts, &reply.Difference)); err != nil {
+		if err = cmp.Or(err, p.addPending(r, &reply.Difference)); err != nil {
 			p.finish(err)
 			return
 		}
-		if p.isStream && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
+		if p.roundCount == 1 {
+			p.pageSize = maxSparseCount
+		} else if p.isStream && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
 			p.pageSize = min(2*p.pageSize, maxPageSize)
 		}
 		p.mergePage(reply)
@@ -189,44 +229,57 @@ func checkCoverage(keys keyspace.Set, covered coverage.Map) error {
 	return nil
 }
 
-func (p *pull) handleFailure(parts []keyfilter.Part, err error) {
+func (p *pull) handleFailure(r round, err error) {
 	failure, isFailure := errors.AsType[*wire.Failure](err)
 	switch p.retryCount++; {
 	case p.retryCount > maxRetryCount:
 		p.finish(err)
 	case isFailure && failure.Reason == wire.FailureForbidden && p.credential == nil && p.Member.GetCredential() != nil:
 		p.credential = p.Member.GetCredential()
-		p.send(parts)
+		p.send(r)
 	case isFailure && failure.Reason == wire.FailureBusy:
 		timeout := p.Router.Network.RequestTimeout
-		p.Router.AfterFunc(host.Jitter(p.Router, flow.GetBackoff(timeout/8, timeout, p.retryCount)), func() { p.send(parts) })
+		p.Router.AfterFunc(host.Jitter(p.Router, flow.GetBackoff(timeout/8, timeout, p.retryCount)), func() { p.send(r) })
 	case errors.Is(err, host.ErrTimeout) && p.received != nil && p.retryCount == 1:
 		p.pageSize = minPageSize
-		p.send(parts)
+		p.send(r)
 	default:
 		p.finish(err)
 	}
 }
 
-// addPending puts what difference leaves open of parts before the other pending ranges.
-func (p *pull) addPending(parts []keyfilter.Part, difference *keyfilter.Difference) error {
-	if difference.Last < parts[0].First || len(difference.Entries) > p.pageSize {
-		return fmt.Errorf("the reply has %d entries up to %#x, expected at most %d from %#x", len(difference.Entries), difference.Last, p.pageSize, parts[0].First)
+// addPending puts what difference leaves open of r before the other pending ranges.
+func (p *pull) addPending(r round, difference *keyfilter.Difference) error {
+	if difference.Last < r.probes[0].First || len(difference.Entries) > p.pageSize {
+		return fmt.Errorf("the reply has %d entries up to %#x, expected at most %d from %#x", len(difference.Entries), difference.Last, p.pageSize, r.probes[0].First)
 	}
-	var open []pendingRange
-	for index, part := range parts {
-		switch needsSplit := slices.Contains(difference.NeedsSplit, index); {
-		case needsSplit && part.Count <= keyfilter.MaxUnsplitCount:
-			return fmt.Errorf("the server asks to split a part of %d entries, expected more than %d", part.Count, keyfilter.MaxUnsplitCount)
-		case needsSplit:
-			open = append(open, pendingRange{part, true})
-		case part.Last > difference.Last:
-			part.First = max(part.First, difference.Last+1)
-			open = append(open, pendingRange{Part: part})
+	var added []pendingRange
+	open := difference.Open
+	for index, probe := range r.probes {
+		switch isOpen := len(open) > 0 && open[0].Index == index; {
+		case isOpen && probe.Count <= keyfilter.MaxUnsplitCount:
+			return fmt.Errorf("the reply leaves a range of %d entries open, expected more than %d", probe.Count, keyfilter.MaxUnsplitCount)
+		case isOpen:
+			added, open = append(added, pendingRange{probe.Part, min(max(open[0].DifferenceCount, 1), probe.Count), r.sketchCounts[index]}), open[1:]
+		case probe.Last > difference.Last:
+			probe.First = max(probe.First, difference.Last+1)
+			added = append(added, pendingRange{Part: probe.Part})
 		}
 	}
-	p.pending = append(open, p.pending...)
+	if len(open) > 0 {
+		return fmt.Errorf("the reply leaves probe %d of %d open, out of order", open[0].Index, len(r.probes))
+	}
+	p.pending = append(added, p.pending...)
 	return nil
+}
+
+// isDense reports whether the pending ranges have so many differences that other sources would send the same.
+func (p *pull) isDense() bool {
+	differenceCount := 0
+	for _, pending := range p.pending {
+		differenceCount += pending.differenceCount
+	}
+	return differenceCount > maxSparseCount || len(p.pending) > maxRangeCount
 }
 
 // mergePage stores the entries of reply, and the mark of a full filter, without which a successor would cover what that has left out.
@@ -263,9 +316,9 @@ func (p *pull) advance(reply *wire.PullFilterReply) {
 		cutoff := p.laterCutoffs[0]
 		p.laterCutoffs = p.laterCutoffs[1:]
 		p.startPass(cutoff)
-	case !p.isStream && (isTruncated || len(p.pending) > maxSparseCount):
+	case !p.isStream && (isTruncated || p.isDense()):
 		p.queueStream(p)
-	case p.laterCutoffs == nil && len(reply.Difference.NeedsSplit) > maxRangeCount:
+	case p.laterCutoffs == nil && len(p.evidence.sources) == 0 && p.isDense():
 		p.startRecentPasses()
 	case isTruncated:
 		p.Budget.Wait(reply.Pause, p.sendNextRound)

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -141,6 +142,32 @@ func TestFilterCopyMovesEachDifferenceAboutOnce(t *testing.T) {
 	})
 	if t.Logf("a return moved %d B for %d refreshed entries", size, refreshedCount); size > entryCount {
 		t.Errorf("expected at most %d B, a tenth of a join", entryCount)
+	}
+}
+
+// During writes, each server has entries that have not reached the others yet.
+func TestFilterPullFindsScatteredDifferencesInFewRequests(t *testing.T) {
+	n := newCoveredNetwork(t, 12, simtest.UseProductionLeases)
+	puller, source := n.GetServers()[0], n.GetServers()[1]
+	mergeFilters(n, []*simulation.Node{puller, source}, newAgedEntries(n, 30_000, 1)...)
+	mergeFilters(n, []*simulation.Node{puller}, newAgedEntries(n, 200, 1)...)
+	entries := newAgedEntries(n, 200, 1)
+	mergeFilters(n, []*simulation.Node{source}, entries...)
+	requestCount := 0
+	simtest.InterceptRequests([]*simulation.Node{source}, func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		if _, isPull := request.(*wire.PullFilter); isPull {
+			requestCount++
+		}
+		return false
+	})
+	size := measureFilterCopy(n, entries, func() *simulation.Node {
+		n.RunAll([]*simulation.Node{puller}, func(_ *simulation.Node, done func(error)) {
+			puller.Peer.GetHolder(simtest.OldVersion).PullFilter(source.Endpoint, keyspace.FullSet(), done)
+		})
+		return puller
+	})
+	if t.Logf("the pull took %d requests and %d B", requestCount, size); requestCount > 3 || size > 40_000 {
+		t.Error("expected at most 3 requests and 100 B for each difference")
 	}
 }
 
