@@ -132,6 +132,7 @@ func TestFilterCopyMovesEachDifferenceAboutOnce(t *testing.T) {
 	}
 
 	n.Stop(server)
+	n.Run(n.Config.MembershipLease) // the others verify their stores after the shrink
 	for i := range refreshedCount {
 		entries[i].Deadline = n.Now().Add(n.Config.GetRetention() - time.Duration(n.Random().Float64()*float64(time.Hour))).UnixMilli()
 	}
