@@ -28,6 +28,8 @@ var isFullSoak = flag.Bool("full-soak", false, "run TestChurnIsNoSplit at four r
 const (
 	soakServerCount = 60_000
 	maxHeldShare    = 0.0005
+	// maxIndefiniteShare is for never-announced keys.
+	maxIndefiniteShare = 0.0001
 	// maxSteadyHeldShare bounds a run longer than H at 30% crashes an hour. A false alarm needs
 	// 3 crashes, so the share rises with the third power of the rate.
 	maxSteadyHeldShare = 0.0035
@@ -217,10 +219,30 @@ func (m *churnModel) getHeldKeys(position keyspace.Position) keyspace.Set {
 	return m.getBase().FindView(position, m.leader.roster.GetEpoch()).GetSuspectKeys(quorum.MinHolderCount)
 }
 
-// measureHeldShare samples the share of keys that cannot prove absence.
-func (m *churnModel) measureHeldShare() float64 {
+// modelFilterCopyDuration is a generous time from a view change until a new replica's filter has no gap.
+const modelFilterCopyDuration = time.Minute
+
+// canFiltersAnswer reports whether R replicas of key are running, and Q of them have been replicas for modelFilterCopyDuration.
+func (m *churnModel) canFiltersAnswer(key keyspace.Position) bool {
+	listIDs := func(epoch view.Epoch) (ids []identity.PeerID) {
+		v := m.getBase().FindView(key, epoch)
+		for _, index := range v.SelectReplicas(key) {
+			ids = append(ids, v.Members[index].Endpoint.ID)
+		}
+		return ids
+	}
+	epoch := m.leader.roster.GetEpoch()
+	running := slices.DeleteFunc(listIDs(epoch), func(id identity.PeerID) bool {
+		return slices.ContainsFunc(m.silent, func(s silentServer) bool { return s.id == id })
+	})
+	covering := slices.DeleteFunc(listIDs(epoch.Subtract(modelFilterCopyDuration)), func(id identity.PeerID) bool { return !slices.Contains(running, id) })
+	return len(running) >= m.leader.network.GetQuorums().GetFilterAbsenceQuorum(keyspace.ReplicaCount) && len(covering) >= quorum.FilterSourceQuorum
+}
+
+// measureHeldShare samples the share of keys without an absence quorum, and of those that filters cannot rule out either.
+func (m *churnModel) measureHeldShare() (heldShare, indefiniteShare float64) {
 	const sampleCount = 100_000
-	heldCount, heldKeys := 0, map[*roster.Region]keyspace.Set{}
+	heldCount, indefiniteCount, heldKeys := 0, 0, map[*roster.Region]keyspace.Set{}
 	for range sampleCount {
 		position := m.drawPosition()
 		region := m.getBase().FindRegion(position)
@@ -231,10 +253,12 @@ func (m *churnModel) measureHeldShare() float64 {
 			heldKeys[region] = m.getHeldKeys(position)
 		}
 		if heldKeys[region].Contains(position) {
-			heldCount++
+			if heldCount++; !m.canFiltersAnswer(position) {
+				indefiniteCount++
+			}
 		}
 	}
-	return float64(heldCount) / sampleCount
+	return float64(heldCount) / sampleCount, float64(indefiniteCount) / sampleCount
 }
 
 // listReplicas returns the replicas of key that are still renewing.
@@ -278,14 +302,15 @@ func TestChurnIsNoSplit(t *testing.T) {
 			t.Parallel()
 			m := newChurnModel(t, parameters, crashRate)
 			var shares []float64
-			var shareSum float64
+			var shareSum, indefiniteSum float64
 			var maxSuspectCount int
 			for m.world.Elapsed() < minDuration || !m.hasMigrated() {
 				if m.world.Elapsed() >= timeout {
 					t.Fatalf("the migration has not ended after %v, with %d suspects", timeout, m.getBase().GetSuspectCount())
 				}
 				m.run(sampleInterval)
-				share := m.measureHeldShare()
+				share, indefiniteShare := m.measureHeldShare()
+				indefiniteSum += indefiniteShare
 				shares, shareSum, maxSuspectCount = append(shares, share), shareSum+share, max(maxSuspectCount, m.getBase().GetSuspectCount())
 				if len(shares)%int(6*time.Hour/sampleInterval) == 0 {
 					t.Logf("at %v: %.4f%% of keys held; %d suspects", m.world.Elapsed(), 100*share, m.getBase().GetSuspectCount())
@@ -300,6 +325,10 @@ func TestChurnIsNoSplit(t *testing.T) {
 			}
 			if mean >= maxShare {
 				t.Errorf("%.4f%% of keys were held, expected under %.2f%%", 100*mean, 100*maxShare)
+			}
+			indefiniteMean := indefiniteSum / float64(len(shares))
+			if t.Logf("%.5f%% of keys were held and without a filter quorum on average", 100*indefiniteMean); indefiniteMean > maxIndefiniteShare {
+				t.Errorf("expected at most %.2f%%", 100*maxIndefiniteShare)
 			}
 			m.assertSplitsAreNoticed()
 		})

@@ -17,7 +17,7 @@ var filterMutations = []ruleMutation{
 	{"the view of filters", "internal/lookup/proof", filterQuorumTest, replacement{filterProofPath, "e.viewEpoch != t.view.Epoch || ", ""}},
 	{"complete labels", "internal/lookup/proof", filterQuorumTest, replacement{filterProofPath, " && !filter.IsTruncated", ""}},
 	{"the filter coverage of the view", "internal/lookup/proof", "TestPresentViewNeedsTenCoveringReplicas", replacement{filterProofPath, "coveringCount >= quorum.FilterSourceQuorum", "coveringCount >= quorum.FilterSourceQuorum-1"}},
-	{"the filter coverage of earlier views", "test/sim/recovery", lostHoldersTest, replacement{filterProofPath, " && t.arePastEpochsCovered()", ""}},
+	{"the filter coverage of earlier views", "test/sim/recovery", "TestFiltersProveNothingAfterTheLossOfAnIntentQuorum", replacement{filterProofPath, " && t.arePastEpochsCovered()", ""}},
 	{"one vote for each filter", "internal/lookup/proof", "TestFilterGapIsClosedByTenSourcesWithoutAnEntry", replacement{filterProofPath, "!isListedTwice", "(!isListedTwice || true)"}},
 	{"the freshness of filters", "internal/lookup/proof", "TestFilterAnswersLapseLikeOthers", replacement{"internal/lookup/proof/freshness.go", "exists && age <", "exists && false && age <"}},
 	{"the fence of a filter source", "internal/membership", "TestFilterSourceMustBeFenced", replacement{filterMemberPath, "max(m.state.knownEpoch, m.fenceEpoch) < epoch", "epoch == 0"}},

@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -72,21 +73,22 @@ func TestFiltersOfAGrowingNetworkHaveNoGap(t *testing.T) {
 
 func TestJoinerMergesTheLatestDeadlineBeforeItCoversRecords(t *testing.T) {
 	n := newCoveredNetwork(t, 19, simtest.DisableTimedRepair)
-	content := n.Store(n.OldClient, 1)[0]
-	later := getFilter(n.GetServers()[0]).Get(getFingerprint(content))
-	later = later.Merge(keyfilter.Entry{Deadline: n.Now().Add(n.Config.GetRetention() + time.Minute).UnixMilli()})
-	mergeFilters(n, n.GetServers()[:quorumOfHolders], later)
+	var entries []keyfilter.Entry
+	for _, content := range n.Store(n.OldClient, 10) {
+		later := keyfilter.Entry{Fingerprint: getFingerprint(content)}.Merge(keyfilter.Entry{Deadline: n.Now().Add(n.Config.GetRetention()).UnixMilli()})
+		mergeFilters(n, n.SelectServers(quorum.MinHolderCount), later)
+		entries = append(entries, later)
+	}
 	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
 	if !n.RunUntil(time.Minute, joiner.Peer.GetHolder(simtest.OldVersion).Member.IsCaughtUp) {
 		t.Fatal("the joiner has not caught up")
 	}
-	if entry := getFilter(joiner).Get(later.Fingerprint); entry != later {
-		t.Errorf("the joiner has caught up with the filter entry %v, expected %v", entry, later)
+	for _, later := range entries {
+		if entry := getFilter(joiner).Get(later.Fingerprint); entry != later {
+			t.Errorf("the joiner has caught up with the filter entry %v, expected %v", entry, later)
+		}
 	}
 }
-
-// quorumOfHolders is the replicas of which a copy of the records omits at most 2.
-const quorumOfHolders = 3
 
 // newAgedEntries returns count entries whose deadlines are spread over the oldest share of the retention.
 func newAgedEntries(n *simtest.Network, count int, share float64) (entries []keyfilter.Entry) {

@@ -58,12 +58,8 @@ func TestFiltersProveNoAbsenceOfARecordOnLostHolders(t *testing.T) {
 		"joins replace all replicas": func(n *simtest.Network, content []byte, _ []*simulation.Node) {
 			n.AddClosestServers(content, 20)
 		},
-		"one server with the entry is left": func(n *simtest.Network, content []byte, witnesses []*simulation.Node) {
+		"the servers with the entry are lost but one": func(n *simtest.Network, content []byte, witnesses []*simulation.Node) {
 			simtest.Crash(witnesses[1:]...)
-			n.AddClosestServers(content, 20)
-		},
-		"no server with the entry is left": func(n *simtest.Network, content []byte, witnesses []*simulation.Node) {
-			simtest.Crash(witnesses...)
 			n.AddClosestServers(content, 20)
 		},
 		"the servers with the entry are wiped": func(_ *simtest.Network, _ []byte, witnesses []*simulation.Node) {
@@ -81,6 +77,13 @@ func TestFiltersProveNoAbsenceOfARecordOnLostHolders(t *testing.T) {
 			n.ExpectOutcome(n.NewClient, content, lookup.Unavailable)
 		})
 	}
+}
+
+func TestFiltersProveNothingAfterTheLossOfAnIntentQuorum(t *testing.T) {
+	n := newCoveredNetwork(t, 32, simtest.DisableTimedRepair)
+	content, holders, witnesses := plantWithMinimalIntent(n)
+	simtest.Crash(slices.Concat(holders, witnesses)...)
+	expectNeverMissing(n, content, 40*time.Second)
 }
 
 // The backups are undetected, since they have the counters that the coordinators know.
