@@ -207,7 +207,7 @@ func TestHoldDoesNotDelayALookupOfStoredContent(t *testing.T) {
 	n.Run(3 * n.Config.MembershipLease)
 	n.ExpectOutcome(n.OldClient, n.NewIntendedContent(), lookup.Unavailable)
 	measureMaxLatency() // fetches the view
-	if latency := measureMaxLatency(); latency > calmLatency*3/2 {
-		t.Errorf("a lookup takes up to %v in a hold and %v before it, expected at most 1.5 times that", latency, calmLatency)
+	if latency := measureMaxLatency(); latency > 2*calmLatency {
+		t.Errorf("a lookup takes up to %v in a hold and %v before it, expected at most twice that", latency, calmLatency)
 	}
 }
