@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -14,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
