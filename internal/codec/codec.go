@@ -212,6 +212,9 @@ func (c *Codec) String(value *string, maxLength int) {
 // maxPreallocatedCount keeps a false count from allocating much more than the input.
 const maxPreallocatedCount = 16
 
+// sizeSampleCount is the elements from which an encoder estimates the size of a slice.
+const sizeSampleCount = 256
+
 // SliceFunc codes a count and that many elements of at least one byte each.
 func SliceFunc[T any](c *Codec, values *[]T, maxCount int, codeElement func(*T)) {
 	count := c.codeLength(len(*values), maxCount)
@@ -225,6 +228,8 @@ func SliceFunc[T any](c *Codec, values *[]T, maxCount int, codeElement func(*T))
 			}
 			var element T
 			*values = append(*values, element)
+		} else if i == sizeSampleCount && !c.isSizing { // append would copy a long encoding five times
+			c.buffer = slices.Grow(c.buffer, (len(c.buffer)-startSize)*(count+count/16-i)/i)
 		}
 		codeElement(&(*values)[i])
 	}

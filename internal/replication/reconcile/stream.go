@@ -26,15 +26,21 @@ const (
 // and is verified once. The sources keep no state: they name a lease by its symbol under salt.
 type leaseDictionary struct {
 	salt   uint64
-	leases map[uint64]*record.Lease
+	leases map[uint64]knownLease
 	size   int
 	// requestEnds has, for each lease that a page is fetching, the uptime until which the others wait for it.
 	requestEnds map[uint64]time.Duration
 	waiters     []*host.Timer
 }
 
-func (d *leaseDictionary) add(symbol uint64, lease *record.Lease) {
-	if size := d.size + leaseOverhead + codec.GetSize(lease); size <= maxDictionarySize && d.leases[symbol] == nil {
+// knownLease is a verified lease, or else the zero value.
+type knownLease struct {
+	*record.Lease
+	digest record.LeaseDigest
+}
+
+func (d *leaseDictionary) add(symbol uint64, lease knownLease) {
+	if size := d.size + leaseOverhead + codec.GetSize(lease.Lease); size <= maxDictionarySize && d.leases[symbol].Lease == nil {
 		d.leases[symbol], d.size = lease, size
 	}
 }
@@ -49,7 +55,7 @@ type streams struct {
 // useStreams keeps the state of the streams for another streamStateTimeout.
 func (rc *Reconciler) useStreams() {
 	if rc.streams.dictionary == nil {
-		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]*record.Lease{}, requestEnds: map[uint64]time.Duration{}}
+		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]knownLease{}, requestEnds: map[uint64]time.Duration{}}
 	}
 	rc.streams.useTime = rc.Router.Uptime()
 	rc.streamTimer.Schedule(streamStateTimeout)
@@ -82,8 +88,8 @@ type streamedPage struct {
 	session *Session
 	round   *round
 	reply   *wire.ReconcileReply
-	// leases has an element for each symbol of the references, which is nil until it is known.
-	leases []*record.Lease
+	// leases has an element for each symbol of the references, which is zero until it is known.
+	leases []knownLease
 	// maxWaitEnd is the uptime from which the page fetches even the leases that others are fetching.
 	maxWaitEnd time.Duration
 	done       func(*pulledPage)
@@ -102,7 +108,7 @@ func (s *Session) pullStreamed(r *round, reply *wire.ReconcileReply, done func(*
 		return
 	}
 	s.useStreams()
-	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]*record.Lease, len(reply.References.Symbols)), done: done}
+	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]knownLease, len(reply.References.Symbols)), done: done}
 	page.maxWaitEnd = s.Router.Uptime() + s.getReleaseDelay()
 	page.fetchLeases()
 }
@@ -114,11 +120,11 @@ func (p *streamedPage) fetchLeases() {
 	fetch.salt, fetch.namer, fetch.cutoff, fetch.isSelective = p.round.salt, p.round.namer, p.round.cutoff, true
 	indexes, selected, waitEnd := map[uint64]int{}, []uint64(nil), now
 	for index, symbol := range p.reply.References.Symbols {
-		if p.leases[index] == nil {
+		if p.leases[index].Lease == nil {
 			p.leases[index] = dictionary.leases[symbol]
 		}
 		switch {
-		case p.leases[index] != nil || len(selected) == fetch.pageSize:
+		case p.leases[index].Lease != nil || len(selected) == fetch.pageSize:
 		case dictionary.requestEnds[symbol] > now && now < p.maxWaitEnd:
 			waitEnd = p.maxWaitEnd
 		default:
@@ -145,20 +151,21 @@ func (p *streamedPage) fetchLeases() {
 
 // addLeases verifies received. indexes has the index in p.leases of each symbol that was asked for.
 func (p *streamedPage) addLeases(received []*record.Lease, indexes map[uint64]int) {
-	validator, dictionary, symbols := p.session.NewCopyValidator(), p.round.dictionary, make([]uint64, len(received))
+	validator, dictionary, known := p.session.NewCopyValidator(), p.round.dictionary, make([]knownLease, len(received))
 	p.session.offload(func() error {
 		for i, lease := range received {
-			symbols[i] = p.round.namer.nameLease(new(lease.ComputeDigest()))
+			known[i] = knownLease{lease, lease.ComputeDigest()}
 		}
 		return validator.ValidateLeases(received)
 	}, func() {
 		for symbol := range indexes {
 			delete(dictionary.requestEnds, symbol)
 		}
-		for i, symbol := range symbols {
-			if index, isAsked := indexes[symbol]; isAsked && len(received[i].Serials) > 0 {
-				p.leases[index] = received[i]
-				dictionary.add(symbol, received[i])
+		for _, lease := range known {
+			symbol := p.round.namer.nameLease(&lease.digest)
+			if index, isAsked := indexes[symbol]; isAsked && len(lease.Serials) > 0 {
+				p.leases[index] = lease
+				dictionary.add(symbol, lease)
 				delete(indexes, symbol)
 			}
 		}
@@ -186,7 +193,7 @@ func (p *streamedPage) getBounds() record.Range {
 func (p *streamedPage) parse() {
 	s, indexes, pulled := p.session, p.reply.References.Indexes, &pulledPage{}
 	// A renewal may have replaced a lease since the page was read.
-	if count := slices.IndexFunc(indexes, func(index int) bool { return p.leases[index] == nil }); count >= 0 {
+	if count := slices.IndexFunc(indexes, func(index int) bool { return p.leases[index].Lease == nil }); count >= 0 {
 		if indexes, pulled.isCut = indexes[:count], true; !s.proceed(s.countRepeat()) {
 			return
 		}
@@ -198,7 +205,7 @@ func (p *streamedPage) parse() {
 			claim, lease := &batch.Entries[i].Claim, p.leases[index]
 			claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}
 		}
-		pulled.records, err = validator.ParseRecords(&batch, func(i int) *record.Lease { return p.leases[indexes[i]] })
+		pulled.records, err = validator.ParseRecords(&batch, func(i int) *record.Lease { return p.leases[indexes[i]].Lease })
 		return cmp.Or(err, pulled.checkOrder(p.round))
 	}, func() { p.store(pulled) })
 }
@@ -215,7 +222,8 @@ func (p *streamedPage) store(pulled *pulledPage) {
 		bounds, storing := p.round.parts[0].Range.Intersect(record.NewOffsetRange(0, getOffset(pulled.last[:]))), &storingPage{}
 		s.storing = storing
 		s.lockPage(bounds)
-		s.confirmPage(p.round, bounds, pulled.records, func(doubted []int) {
+		getDigest := func(i int) record.LeaseDigest { return p.leases[p.reply.References.Indexes[i]].digest }
+		s.confirmPage(p.round, bounds, pulled.records, getDigest, func(doubted []int) {
 			s.storePage(pulled, doubted, func(*pulledPage) {
 				s.storing = nil
 				if s.unlockPage(); storing.next != nil {

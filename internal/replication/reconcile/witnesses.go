@@ -74,7 +74,7 @@ type confirmation struct {
 }
 
 // confirmPage passes done the indexes of the records whose claims need verification. They are a reply to r, in bounds.
-func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Record, done func(doubted []int)) {
+func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Record, getLeaseDigest func(index int) record.LeaseDigest, done func(doubted []int)) {
 	c := &confirmation{
 		session: s, bounds: bounds, records: records, witnessCounts: make([]int, len(records)), done: done,
 		request:     wire.Reconcile{Cutoff: r.cutoff, Salt: s.Router.Random().Uint64(), Purpose: s.purpose},
@@ -88,27 +88,34 @@ func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Re
 	s.Router.Random().Shuffle(len(c.unasked), func(i, j int) { c.unasked[i], c.unasked[j] = c.unasked[j], c.unasked[i] })
 	slices.SortStableFunc(c.unasked, func(a, b *witness) int { return a.failureCount - b.failureCount })
 	s.offload(func() error {
-		c.batch = store.NewFingerprintBatch(appendListed(newIndexEntries(records), r.locals[0].entries))
+		capacity := len(records) + len(r.locals[0].entries)
+		c.batch = &store.FingerprintBatch{Offsets: make([]uint64, 0, capacity), Fingerprints: make([]uint64, 0, capacity), Leases: make([]store.IndexedLease, 0, capacity)}
+		for i := range records {
+			c.addEntry(record.GetOffset(records[i].Position), records[i].ComputeFingerprint(), getLeaseDigest(i))
+		}
+		c.addListed(r.locals[0].entries)
 		return nil
 	}, c.askWitnesses)
 }
 
-// appendListed adds the local entries up to the end of page that it has omitted, so that they are no difference.
-func appendListed(page, listed []store.IndexEntry) []store.IndexEntry {
+func (c *confirmation) addEntry(offset, fingerprint uint64, lease record.LeaseDigest) {
+	b := c.batch
+	b.Offsets, b.Fingerprints, b.Leases = append(b.Offsets, offset), append(b.Fingerprints, fingerprint), append(b.Leases, store.IndexedLease{Digest: lease})
+}
+
+// addListed adds the local entries up to the end of the page that it has omitted, so that they are no difference.
+func (c *confirmation) addListed(listed []store.IndexEntry) {
 	if len(listed) == 0 {
-		return page
+		return
 	}
 	var fingerprints sketch.Set
-	for i := range page {
-		fingerprints.Add(page[i].Fingerprint)
-	}
-	lastOffset := page[len(page)-1].Offset
+	fingerprints.AddAll(c.batch.Fingerprints)
+	lastOffset := c.batch.Offsets[len(c.records)-1]
 	for _, entry := range listed {
 		if entry.Offset <= lastOffset && !fingerprints.Contains(entry.Fingerprint) {
-			page = append(page, entry)
+			c.addEntry(entry.Offset, entry.Fingerprint, entry.LeaseDigest)
 		}
 	}
-	return page
 }
 
 func (c *confirmation) listDoubted() (indexes []int) {
