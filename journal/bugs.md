@@ -308,3 +308,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [302](bug-302-status-shows-an-unenforced-policy.md) | the status names v1 as required before providers write it | fixed |
 | [303](bug-303-saturated-waves-got-worse.md) | upgrade waves on saturated cores fail worse than at `9970e67` | fixed |
 | [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | fixed |
+| [305](bug-305-push-without-a-credential.md) | a refused push was not repeated with the credential | fixed |
