@@ -74,6 +74,7 @@ func (w *conversionWindow) removeBatch(size int, isConverted bool) {
 // addSample takes the latency of a batch of size bytes that started under startLimit. Of the time
 // from minLatency to the request timeout, over a third halves the limit, and under a sixth raises it.
 func (w *conversionWindow) addSample(latency time.Duration, size, startLimit int) {
+	isFirst := w.minLatency == 0           // it may include a queue that no earlier sample reveals
 	if startLimit == minConversionWindow { // no other batch has delayed it, so the path may be longer
 		w.minLatency = latency
 	}
@@ -81,7 +82,7 @@ func (w *conversionWindow) addSample(latency time.Duration, size, startLimit int
 	switch queueDelay, maxQueueDelay := latency-w.minLatency, w.router.Network.RequestTimeout-w.minLatency; {
 	case queueDelay > maxQueueDelay/3:
 		w.limit = max(min(w.limit, startLimit/2), minConversionWindow)
-	case queueDelay < maxQueueDelay/6 && len(w.waitingJobs) > 0 && startLimit <= w.limit && w.limit < 2*w.load:
+	case !isFirst && queueDelay < maxQueueDelay/6 && len(w.waitingJobs) > 0 && startLimit <= w.limit && w.limit < 2*w.load:
 		w.limit = min(w.limit+size, maxConversionWindow)
 	}
 }

@@ -104,18 +104,21 @@ func (c *client) erasePrekeySessions() {
 	}
 }
 
-// recordPrekeyReply starts a handshake, for which no call waits, if the server of session is
-// called often. It needs the lock.
+// recordPrekeyReply starts a handshake if the server of session is called often. It needs the lock.
 func (c *client) recordPrekeyReply(session *outboundSession) {
 	to, prekeySession := session.handshake.to, session.handshake.prekeySession
-	if prekeySession.replyCount++; !c.contacts.AddReply(to.ID, prekeySession.replyCount, workqueue.ReadClock()) {
-		return
+	if prekeySession.replyCount++; c.contacts.AddReply(to.ID, prekeySession.replyCount, workqueue.ReadClock()) {
+		c.startHandshake(to)
 	}
+}
+
+// startHandshake starts one for which no call waits, unless there is a session with to. It needs the lock.
+func (c *client) startHandshake(to identity.Endpoint) {
 	pending := c.selectSession(to, time.Now())
 	if pending.handshake == nil {
 		return
 	}
-	c.workers.Submit(func() { // if the queue is full or a packet is lost, later replies try again
+	c.workers.Submit(func() { // if the queue is full or a packet is lost, a later call tries again
 		if pending.handshake.preparePacket(c.network) != nil {
 			return
 		}

@@ -70,6 +70,24 @@ func TestPrekeyCallTakesOnePacketEachWay(t *testing.T) {
 	}
 }
 
+func TestPrekeyCallPreparesTheSessionOfALaterCall(t *testing.T) {
+	client, server := openPeer(t), openPeer(t)
+	options := newPrekeyOptions(server.GetPrekey())
+	options.PreparesSession = true
+	checkCall(t, client.Transport, server.endpoint, 100, 100, options)
+	waitUntil(t, "the handshake", func() bool {
+		session := client.getSession(server)
+		client.client.mutex.Lock()
+		defer client.client.mutex.Unlock()
+		return session != nil && session.handshake == nil
+	})
+	packetCount := len(client.conn.getPackets())
+	options.Authenticated, options.Replayable = true, true
+	if checkCall(t, client.Transport, server.endpoint, 100, 100, options); len(client.conn.getPackets()) != packetCount+1 {
+		t.Errorf("the authenticated call took %d packets, expected 1", len(client.conn.getPackets())-packetCount)
+	}
+}
+
 func TestPrekeyCallGetsAReplyOfAnySize(t *testing.T) {
 	for _, replySize := range []int{0, 5000, maxDatagramReplySize, quicPayloadSize} {
 		client, server := openPeer(t), openPeer(t)

@@ -74,6 +74,8 @@ type CallOptions struct {
 	// Prekey, if not zero, lets an anonymous call without a session skip the handshake. If
 	// the server lacks it, the call takes as long as without one.
 	Prekey identity.Prekey
+	// PreparesSession starts a handshake beside a call that uses Prekey, for the authenticated calls that follow it.
+	PreparesSession bool
 	// SetupTime, if not nil, is set to the nanoseconds from the start of the call until the
 	// end of its last round trip for a handshake or an address token, if it needs any.
 	SetupTime *atomic.Int64

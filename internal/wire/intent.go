@@ -11,6 +11,8 @@ import (
 const (
 	// MaxIntentCount keeps an Intent, with a view, in datagrams.
 	MaxIntentCount = 8192
+	// MaxAnonymousIntentCount bounds what a caller without a validated address can write.
+	MaxAnonymousIntentCount = 16
 	// MaxIntentKeySize bounds the encoding of one fingerprint.
 	MaxIntentKeySize = 7
 )
@@ -24,6 +26,8 @@ type Intent struct {
 	Expiry int64
 	// IsConfirmed means that a quorum has acknowledged this Intent, so Expiry is the keys' deadline.
 	IsConfirmed bool
+	// IsAnonymous lets the request travel in the first packet, while the session for its Store is set up.
+	IsAnonymous bool
 	// Fingerprints has the shortest encoding in ascending order.
 	Fingerprints []keyfilter.Fingerprint
 	// Purpose is not encoded.
@@ -37,7 +41,7 @@ func (m *Intent) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Optional(c, &m.Credential)
 	codec.Uint(c, &m.Expiry)
-	c.Flags(&m.IsConfirmed)
+	c.Flags(&m.IsConfirmed, &m.IsAnonymous)
 	var previous keyfilter.Fingerprint
 	codec.SliceFunc(c, &m.Fingerprints, MaxIntentCount, func(fingerprint *keyfilter.Fingerprint) {
 		distance := (*fingerprint - previous) & keyfilter.MaxFingerprint
@@ -54,10 +58,13 @@ func (m *Intent) Code(c *codec.Codec) {
 type IntentReply struct {
 	Context Context
 	Receipt Receipt
+	// HasDeadline means that one of the keys has a future deadline here, so the server would take its claim without a quorum.
+	HasDeadline bool
 }
 
 // Code implements codec.Value.
 func (m *IntentReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
+	c.Flags(&m.HasDeadline)
 }

@@ -120,9 +120,11 @@ func (e *envelope) Code(c *codec.Codec) {
 }
 
 // IsAuthenticated reports whether request needs a proven caller and replay
-// protection. All other requests are anonymous reads.
+// protection. All other requests are anonymous reads, or small intents.
 func IsAuthenticated(request Message) bool {
-	switch request.(type) {
+	switch request := request.(type) {
+	case *Intent:
+		return !request.IsAnonymous
 	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetHealth, *Relay, *Ping:
 		return false
 	}

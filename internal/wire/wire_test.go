@@ -234,10 +234,15 @@ func TestMessagesOfALaterReleaseAreDecodedOrRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyReadsAreAnonymous(t *testing.T) {
+func TestOnlyReadsAndMarkedIntentsAreAnonymous(t *testing.T) {
 	var names []string
 	for _, message := range slices.DeleteFunc(drawMessages(1), IsAuthenticated) {
-		names = append(names, reflect.TypeOf(message).Elem().Name())
+		if _, isIntent := message.(*Intent); !isIntent {
+			names = append(names, reflect.TypeOf(message).Elem().Name())
+		}
+	}
+	if !IsAuthenticated(&Intent{}) || IsAuthenticated(&Intent{IsAnonymous: true}) {
+		t.Error("expected an Intent to be anonymous exactly if it has IsAnonymous")
 	}
 	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "GetServers", "GetHealth", "Relay", "Ping"}) {
 		t.Fatalf("the anonymous requests are %v", names)

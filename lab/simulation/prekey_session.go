@@ -78,8 +78,13 @@ func (c *call) recordPrekeyReply() {
 		return
 	}
 	if s.replyCount++; h.prekeySessions.contacts.AddReply(c.to.ID, s.replyCount, h.getTrueTime()) {
-		if pending := h.selectSession(c.to); pending.server == nil {
-			c.sendInitiation(pending)
-		}
+		c.startHandshake()
+	}
+}
+
+// startHandshake starts one for which no call waits, unless there is a session with the server of c.
+func (c *call) startHandshake() {
+	if pending := c.caller.selectSession(c.to); pending.server == nil {
+		c.sendInitiation(pending)
 	}
 }

@@ -50,7 +50,9 @@ func (c *call) joinSession() {
 		s.waitingCalls = append(slices.DeleteFunc(s.waitingCalls, func(waiting *call) bool { return waiting.done == nil }), c)
 	}
 	c.session = s
-	c.restart()
+	if c.restart(); c.options.PreparesSession && s.isPrekeySession() {
+		c.startHandshake()
+	}
 }
 
 // selectSession returns the current session with to, which may lack its handshake.

@@ -12,24 +12,12 @@ import (
 //  1. A majority of the replicas have synced the entries, so every filter source quorum includes one.
 //  2. Enough of them are settled that a filter absence quorum under an older view includes one too.
 //  3. They acknowledged requests that were sent within one maxSendDelay.
-//  4. A further result never changes a verdict other than IntentPending.
+//  4. A further result never revokes a confirmation.
 type IntentTally struct {
 	rule         Rule
 	maxSendDelay time.Duration
-	resultCount  int
 	tally        Tally
 }
-
-// IntentVerdict is the state of an IntentTally.
-type IntentVerdict uint8
-
-// The verdicts.
-const (
-	IntentPending IntentVerdict = iota
-	IntentConfirmed
-	// IntentFailed means that the outstanding results cannot confirm the intent.
-	IntentFailed
-)
 
 // NewIntentTally returns a tally without results. maxSendDelay is the membership lease, within which
 // a replica that is restored from a backup gets no filter coverage of the view.
@@ -39,22 +27,12 @@ func (r Rule) NewIntentTally(maxSendDelay time.Duration) IntentTally {
 
 // Add counts the reply or failure of one more replica. sendDelay is from the intent's first request to the one that it answers.
 func (t *IntentTally) Add(isAcknowledged, isSettled bool, sendDelay time.Duration) {
-	if t.resultCount++; isAcknowledged && sendDelay < t.maxSendDelay {
+	if isAcknowledged && sendDelay < t.maxSendDelay {
 		t.tally.Add(true, isSettled)
 	}
 }
 
-// GetVerdict returns IntentFailed for a Rule without members.
-func (t *IntentTally) GetVerdict() IntentVerdict {
-	replicaCount := min(t.rule.MemberCount, keyspace.ReplicaCount)
-	isConfirmedWith := func(addedCount int) bool {
-		return t.rule.Quorums.IsIntentConfirmed(replicaCount, t.tally.acknowledgedCount+addedCount, t.tally.settledCount+addedCount)
-	}
-	switch {
-	case isConfirmedWith(0):
-		return IntentConfirmed
-	case isConfirmedWith(replicaCount - t.resultCount):
-		return IntentPending
-	}
-	return IntentFailed
+// IsConfirmed is false for a Rule without members.
+func (t *IntentTally) IsConfirmed() bool {
+	return t.rule.Quorums.IsIntentConfirmed(min(t.rule.MemberCount, keyspace.ReplicaCount), t.tally.acknowledgedCount, t.tally.settledCount)
 }

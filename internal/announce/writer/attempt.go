@@ -49,6 +49,8 @@ type regionAttempt struct {
 	number int
 	// intentFailureCount is those of them whose intents have failed.
 	intentFailureCount int
+	// failedIntent is nil unless this attempt's has left a record without a deadline.
+	failedIntent *Intent
 	// settled has the settled servers that acknowledged them under view, in this
 	// attempt or earlier ones. They are not asked again.
 	settled map[identity.PeerID]bool

@@ -1,9 +1,11 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -11,10 +13,9 @@ import (
 
 var errShortDeadline = errors.New("no majority of the replicas has acknowledged the intent that precedes a record. Check that they run, and that the coordinators have accepted their disks since they started")
 
-// requestDeadlines sends an intent for the attempt's records that need a deadline, and passes to done
-// whether one still does. The attempt goes on regardless, since replicas may know a deadline already.
-// A withdrawn record is never served, and needs none.
-func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
+// requestDeadlines sends an intent for the attempt's records that need a deadline. A withdrawn record is
+// never served, and needs none. The attempt goes on after a failure, since replicas may know a deadline already.
+func (a *regionAttempt) requestDeadlines(done func()) {
 	w, network := a.write, a.router.Network
 	minExpiry, margin := a.router.GetMaxExpiry().UnixMilli(), network.GetDeadlineMargin().Milliseconds()
 	indexes := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool {
@@ -22,7 +23,7 @@ func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
 		return r.Lease.IsWithdrawal || r.Deadline >= max(r.Lease.Expiry, minExpiry)+margin
 	})
 	if len(indexes) == 0 || a.view == nil {
-		done(false)
+		done()
 		return
 	}
 	intent := &Intent{
@@ -32,7 +33,7 @@ func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
 	for i, index := range indexes {
 		intent.Fingerprints[i] = keyfilter.NewFingerprint(w.Records[index].Position)
 	}
-	cancelLeases := a.router.AfterFunc(overdueMargin+2*a.router.GetHedgeDelay(), a.sendLeasesAhead)
+	cancelLeases := a.router.AfterFunc(overdueMargin+2*a.router.GetHedgeDelay(), func() { a.sendLeasesAhead(intent.informed) })
 	cancelTimeout, isDone := func() {}, false
 	finish := func() {
 		if isDone {
@@ -44,12 +45,11 @@ func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
 		for i, index := range indexes {
 			w.Records[index].Deadline = max(w.Records[index].Deadline, intent.Deadlines[i])
 		}
-		hasFailed := slices.Contains(intent.Deadlines, 0)
-		if hasFailed {
-			a.intentFailureCount++
-			a.revalidate(intent.HasAcknowledgement)
+		if slices.Contains(intent.Deadlines, 0) {
+			a.failedIntent, a.intentFailureCount, a.isAcknowledged = intent, a.intentFailureCount+1, intent.HasAcknowledgement
+			a.onRefusal(cmp.Or(intent.refusal, errShortDeadline))
 		}
-		done(hasFailed)
+		done()
 	}
 	cancelTimeout = a.startTransferTimer(func() {
 		intent.Stop()
@@ -58,23 +58,27 @@ func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
 	intent.Start(finish)
 }
 
-// sendLeasesAhead keeps an overdue intent from delaying the renewal of records that the replicas
+// sendLeasesAhead keeps an overdue intent from delaying the renewal of records that servers may
 // have. A renewal has sent its leases already, and a provider's rotation does so for a large write.
-func (a *regionAttempt) sendLeasesAhead() {
+func (a *regionAttempt) sendLeasesAhead(servers []identity.Endpoint) {
 	w := a.write
 	if w.IsRenewal || a.number > 1 || len(a.indexes) > MaxBlindRepeatCount || len(w.Leases) == 0 || len(w.Leases) > wire.MaxExtendLeaseCount {
 		return
 	}
 	ahead := round{sender: a.sender, position: a.position, view: a.view, onReply: func() {}}
 	ahead.onRefusal, ahead.busyTimeout = nil, 0
-	var members []int
-	for _, index := range a.indexes {
-		members = append(members, a.view.SelectReplicas(w.Records[index].Position)...)
+	for _, server := range servers {
+		ahead.newExchange(server).extend(a.newExtend(w.Leases), len(a.indexes), func([]wire.CellDigest, error) {})
 	}
-	slices.Sort(members)
-	for _, member := range slices.Compact(members) {
-		ahead.newExchange(a.view.Members[member].Endpoint).extend(a.newExtend(w.Leases), len(a.indexes), func([]wire.CellDigest, error) {})
-	}
+}
+
+// isFutile reports whether server would refuse every record of c for lack of a deadline. A failed
+// intent then costs it no further request, so retries add no load to an overloaded network.
+func (a *regionAttempt) isFutile(c *cell, server identity.Endpoint) bool {
+	return a.failedIntent != nil && !slices.Contains(a.failedIntent.informed, server) && !slices.ContainsFunc(c.indexes, func(index int) bool {
+		r := &a.write.Records[index]
+		return r.Deadline != 0 || r.Lease.IsWithdrawal
+	})
 }
 
 // newBatch returns the records at indexes, which leases cover.

@@ -42,8 +42,12 @@ type Intent struct {
 
 	// Deadlines has the result for each fingerprint, in Unix milliseconds, or 0 if no quorum has acknowledged it.
 	Deadlines []int64
-	// HasAcknowledgement means that some replica has acknowledged a request.
+	// HasAcknowledgement means that some replica has acknowledged a request. Otherwise View may be stale.
 	HasAcknowledgement bool
+	// informed has the replicas that know a deadline for one of the keys, in the order of their replies.
+	informed []identity.Endpoint
+	// refusal is the latest one of any replica.
+	refusal error
 	// expiry is the same for all pages, which keeps the encodings of Stores and filters short.
 	expiry int64
 	// running has the pages that have started, of which some may have ended.
@@ -57,7 +61,7 @@ func (in *Intent) Stop() {
 	}
 }
 
-// Start sets Deadlines. done runs in a later callback, as soon as every key has its deadline or cannot get it.
+// Start sets Deadlines. done runs in a later callback, once every key has its deadline, or every request has ended.
 func (in *Intent) Start(done func()) {
 	networkTime, _ := in.Router.GetNetworkTime()
 	in.expiry, in.Deadlines = in.Router.Network.GetIntentExpiry(networkTime), make([]int64, len(in.Fingerprints))
@@ -97,7 +101,7 @@ func (in *Intent) sendPages(send func(p *intentPage, finish func()), done func()
 		p := &intentPage{intent: in, fingerprints: in.Fingerprints[first:end], deadlines: in.Deadlines[first:end]}
 		p.round = round{position: p.fingerprints[0].GetFirstPosition(), view: in.View, onReply: func() {}}
 		p.sender = sender{
-			router: in.Router, throttle: in.Throttle, keyspace: in.View.Keyspace, isEnabled: in.IsEnabled,
+			router: in.Router, throttle: in.Throttle, keyspace: in.View.Keyspace, isEnabled: in.IsEnabled, onRefusal: func(err error) { in.refusal = err },
 			operationTime: in.Router.Uptime(), busyTimeout: min(in.BusyTimeout, in.Router.Network.MembershipLease),
 		}
 		in.running = append(in.running, p)
@@ -129,7 +133,7 @@ type intentPage struct {
 	credential   *view.View
 	// firstSendTime is 0 before the first request.
 	firstSendTime time.Duration
-	// pendingCount is the cells without a verdict.
+	// pendingCount is the cells without a deadline.
 	pendingCount int
 }
 
@@ -152,7 +156,7 @@ func (p *intentPage) divide() (shares [][]*intentCell) {
 	return shares
 }
 
-// start runs done in a later callback. Unless isConfirmed, that is when the last cell has its verdict.
+// start runs done in a later callback. Unless isConfirmed, that is at the latest when the last cell has its deadline.
 func (p *intentPage) start(isConfirmed bool, done func()) {
 	shares, runningCount := p.divide(), 0
 	finish := func() {
@@ -199,11 +203,15 @@ func (p *intentPage) send(server identity.Endpoint, share []*intentCell, isConfi
 		p.firstSendTime = cmp.Or(p.firstSendTime, sendTime)
 		sent := message
 		sent.Context = context
+		sent.IsAnonymous = !p.intent.IsFromHolder && len(p.intent.Fingerprints) <= wire.MaxAnonymousIntentCount && r.busyCount+p.intent.FailureCount == 0
 		return &sent
 	}
 	r.done = func(_ []wire.CellDigest, err error) {
 		if err != nil {
 			e.receipt = wire.Receipt{}
+		}
+		if e.hasDeadline && !slices.Contains(p.intent.informed, server) {
+			p.intent.informed = append(p.intent.informed, server)
 		}
 		if !isConfirmed {
 			p.addReceipt(share, e.receipt, sendTime-p.firstSendTime)
@@ -216,18 +224,14 @@ func (p *intentPage) send(server identity.Endpoint, share []*intentCell, isConfi
 func (p *intentPage) addReceipt(share []*intentCell, receipt wire.Receipt, sendDelay time.Duration) {
 	p.intent.HasAcknowledgement = p.intent.HasAcknowledgement || receipt.IsAcknowledged
 	for _, c := range share {
-		if c.tally.GetVerdict() != confirm.IntentPending {
+		if c.tally.IsConfirmed() {
 			continue
 		}
-		c.tally.Add(receipt.IsAcknowledged, receipt.IsSettled, sendDelay)
-		switch c.tally.GetVerdict() {
-		case confirm.IntentPending:
-			continue
-		case confirm.IntentConfirmed:
+		if c.tally.Add(receipt.IsAcknowledged, receipt.IsSettled, sendDelay); c.tally.IsConfirmed() {
 			for _, index := range c.indexes {
 				p.deadlines[index] = p.intent.expiry
 			}
+			p.pendingCount--
 		}
-		p.pendingCount--
 	}
 }

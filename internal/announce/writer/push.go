@@ -60,6 +60,13 @@ func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDige
 	// If all providers began with the same cells, those would be denser than the prefixes of readers allow for.
 	first := a.router.Random().IntN(len(cells) + 1)
 	t := &transfer{attempt: a, exchange: e, cells: cells, unsent: slices.Concat(cells[first:], cells[:first]), concurrency: 1}
+	t.unsent = slices.DeleteFunc(t.unsent, func(c *cell) bool {
+		isFutile := a.isFutile(c, e.server)
+		if isFutile {
+			t.refused = append(t.refused, c.indexes...)
+		}
+		return isFutile
+	})
 	for i, c := range t.unsent {
 		if len(c.fullKeyIndexes) > 0 && slices.Contains(digests, c.partialDigest) {
 			c = &cell{indexes: c.fullKeyIndexes}

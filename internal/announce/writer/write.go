@@ -244,10 +244,9 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 		}
 	}
 	a.done = func() { w.retryRegion(a, done) }
-	lacksDeadline := false
 	start := func() {
 		switch {
-		case a.hasTransferTimedOut || lacksDeadline && a.isSuperseded():
+		case a.hasTransferTimedOut || a.failedIntent != nil && a.isSuperseded():
 			a.done()
 		case a.number == 1:
 			a.start(servers, w.Spread)
@@ -263,7 +262,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	// The claims are signed while the intent is on its way.
 	host.ForEach(2, 2, func(task int, finish func()) {
 		if task == 0 {
-			a.requestDeadlines(func(hasFailed bool) { lacksDeadline = hasFailed; finish() })
+			a.requestDeadlines(finish)
 		} else {
 			w.Sign(indexes, func() { divide(finish) })
 		}

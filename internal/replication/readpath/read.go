@@ -114,8 +114,8 @@ func (r *read) readFromStore(reply *wire.QueryReply, send func(wire.Message)) {
 // addAuthority completes reply, once it has the records.
 func (r *read) addAuthority(reply *wire.QueryReply) *wire.QueryReply {
 	query, prefix, snapshot := r.query, r.prefix, r.snapshot
-	if r.dormancy.hasDormantClaim { // a copy may have come with a stale deadline, so the read vouches for nothing
-		snapshot = membership.Snapshot{}
+	if r.dormancy.count > 0 {
+		snapshot = snapshot.OmitKeys(r.dormancy.keys)
 		r.OnShortDeadline()
 	}
 	reply.Authoritative = r.getReadAuthority(query, snapshot)
@@ -124,7 +124,7 @@ func (r *read) addAuthority(reply *wire.QueryReply) *wire.QueryReply {
 	reply.Requirements = r.recovery.NewRequirements(reply.Standing, prefix, snapshot)
 	if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
 		r.Member.RecordRead()
-		if reply.Authoritative = narrowed; !r.dormancy.hasDormantClaim && r.needsFilterAnswer(r.Read, prefix, narrowed) {
+		if reply.Authoritative = narrowed; r.dormancy.count == 0 && r.needsFilterAnswer(r.Read, prefix, narrowed) {
 			reply.Filter = r.newFilterAnswer(prefix)
 		}
 	}
@@ -174,9 +174,12 @@ func (r *read) readPages(reply *wire.QueryReply) error {
 	size, visitCount := 0, 0
 	return r.Records.ReadPages(r.prefix, r.After, r.pageSize, r.cutoff, func(records []record.Record, hasMore bool) bool {
 		visitCount++
-		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
-		if records, hasMore = r.dormancy.removeDormant(records, hasMore); reply.IsTruncated || len(records) == 0 {
-			return !reply.IsTruncated
+		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount || r.dormancy.count == maxDormantCount
+		if reply.IsTruncated {
+			return false
+		}
+		if records, hasMore = r.dormancy.removeDormant(records, hasMore); len(records) == 0 {
+			return true
 		}
 		encoded := encoder.encode(records, hasMore)
 		if size += len(encoded); r.NeedsDigests {

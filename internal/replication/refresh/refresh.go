@@ -26,6 +26,8 @@ const (
 	retriesPerHorizon = 64
 	// scanPauseFactor keeps requested sweeps from scanning for more than a tenth of the time.
 	scanPauseFactor = 9
+	// loggedFailureCount leaves out the failures that a view change or a restart explains.
+	loggedFailureCount = 5
 )
 
 // Refresher runs the sweeps of one keyspace. They are exempt from the budget of background
@@ -140,6 +142,9 @@ func (rf *Refresher) refreshRegion(v *view.View, fingerprints []keyfilter.Finger
 		IsEnabled: func() bool { return true }, BusyTimeout: rf.Router.Network.RequestTimeout, FailureCount: rf.failureCount,
 	}
 	intent.Start(func() {
+		if !intent.HasAcknowledgement {
+			rf.Router.Revalidate(rf.Version, fingerprints[0].GetFirstPosition(), func(*view.View, []identity.Endpoint) {})
+		}
 		var entries []keyfilter.Entry
 		for index, deadline := range intent.Deadlines {
 			if deadline != 0 {
@@ -167,7 +172,9 @@ func (rf *Refresher) finishSweep() {
 	pause := max(network.RenewInterval, scanPauseFactor*finished.scanDuration)
 	if rf.sweep = nil; finished.hasFailed {
 		pause = max(pause, flow.GetBackoff(network.RenewInterval, network.GetHorizon()/retriesPerHorizon, rf.failureCount))
-		rf.failureCount++
+		if rf.failureCount++; rf.failureCount == loggedFailureCount {
+			rf.Logger.Warn("cannot refresh the deadlines of some records, because no majority of their replicas acknowledges; they end at those deadlines unless those servers and the coordinators run", "keyspace", rf.Version)
+		}
 	} else {
 		rf.failureCount = 0
 	}

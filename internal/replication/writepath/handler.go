@@ -19,7 +19,9 @@ type WriteHandler struct {
 	*replica.Replica
 	rebalancer   Rebalancer
 	listingCheck listingCheck
-	sampler      claimSampler
+	// anonymousLoad measures the anonymous intents that wait for the store.
+	anonymousLoad int
+	sampler       claimSampler
 }
 
 // New returns the write handler of local.

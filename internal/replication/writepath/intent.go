@@ -10,32 +10,39 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// intentKeysPerLoad is the filter entries that cost as much as one written record.
-const intentKeysPerLoad = 8
+const (
+	// intentKeysPerLoad is the filter entries that cost as much as one written record.
+	intentKeysPerLoad = 8
+	// maxAnonymousLoad is 64 requests. A provider that it refuses repeats its intent with authentication.
+	maxAnonymousLoad = 64 * requestLoad
+)
 
 // Intent syncs filter entries for those of the request's keys of which the server is a replica. It needs
 // no listing check, because an entry without a claim only denies readers the filter's proof of absence.
 func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send func(wire.Message)) {
 	isMember := h.IsMember(caller.ID, request.Credential)
 	switch {
-	case len(request.Fingerprints) == 0:
-		send(wire.NewFailure(wire.FailureInvalid, "the intent has no fingerprint"))
+	case len(request.Fingerprints) == 0 || request.IsAnonymous && len(request.Fingerprints) > wire.MaxAnonymousIntentCount:
+		send(wire.NewFailure(wire.FailureInvalid, "the intent has %d fingerprints, expected at least 1, and at most %d if it is anonymous", len(request.Fingerprints), wire.MaxAnonymousIntentCount))
 		return
 	case request.IsConfirmed && !isMember:
 		send(wire.NewFailure(wire.FailureForbidden, "only a member server may confirm an intent"))
 		return
 	}
-	load, offload := &h.WriteLoad, h.Router.Offload
-	if isMember { // neither new records nor reads may hold up a refresh
+	load, maxLoad, offload := &h.WriteLoad, maxWriteLoad, h.Router.Offload
+	switch {
+	case request.IsAnonymous: // its address may be forged, so it must not keep other writes out
+		load, maxLoad = &h.anonymousLoad, maxAnonymousLoad
+	case isMember: // neither new records nor reads may hold up a refresh
 		load = &h.RenewalLoad
-	} else if len(request.Fingerprints) >= minBulkEntryCount {
+	case len(request.Fingerprints) >= minBulkEntryCount:
 		offload = h.Budget.OffloadRequest
 	}
-	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/intentKeysPerLoad, maxWriteLoad, send); send == nil {
+	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/intentKeysPerLoad, maxLoad, send); send == nil {
 		return
 	}
 	snapshot, ownKeys, expiry := h.Member.NewSnapshot(), h.Member.GetKeys(), min(request.Expiry, h.Router.GetMaxDeadline())
-	isCountable := expiry == request.Expiry
+	isCountable, deadlines, reply := expiry == request.Expiry, h.NewDeadlines(), &wire.IntentReply{}
 	var err error
 	offload(func() {
 		entries := make([]keyfilter.Entry, 0, len(request.Fingerprints))
@@ -47,7 +54,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 				entry.Deadline = expiry
 			}
 			if isOwn, _ := ownKeys.Classify(prefix); isOwn {
-				entries = append(entries, entry)
+				entries, reply.HasDeadline = append(entries, entry), reply.HasDeadline || !deadlines.HasPassed(prefix.First(), 0)
 			}
 		}
 		err = h.MergeFilter(entries)
@@ -59,7 +66,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 		// A restart withholds filter coverage only from the saved view on.
 		h.Member.SaveView(func() {
 			first := slices.Min(request.Fingerprints).GetFirstPosition()
-			reply := &wire.IntentReply{Context: h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyfilter.BitCount))}
+			reply.Context = h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyfilter.BitCount))
 			if isCountable {
 				reply.Receipt = h.Member.NewIntentReceipt(snapshot, request.Context.ViewEpoch)
 			}

@@ -43,6 +43,7 @@ func TestClaimIsDormantAfterItsDeadlineUntilARefresh(t *testing.T) {
 	n.ExpectOutcome(n.OldClient, content, lookup.Found)
 	n.Run(7 * time.Second)
 	n.ExpectOutcome(n.OldClient, content, lookup.Unavailable)
+	n.ExpectOutcome(n.NewClient, content, lookup.Unavailable)
 	n.AcceptWrites()
 	for end := n.Elapsed() + n.Config.GetHorizon()/32; n.ExpectOutcome(n.OldClient, content, lookup.Found, lookup.Unavailable).Outcome != lookup.Found; {
 		if n.Elapsed() > end {
@@ -52,10 +53,24 @@ func TestClaimIsDormantAfterItsDeadlineUntilARefresh(t *testing.T) {
 	n.ExpectFilterEntries(simtest.OldVersion, content)
 }
 
+// Any provider can make its own claims dormant. A new reader's prefix matches some of them.
+func TestDormantClaimsDenyNoOtherKeyItsAbsence(t *testing.T) {
+	n := newIntentNetwork(t)
+	simtest.DropIntents(n.GetServers()...)
+	for _, dormantCount := range []int{20, 300} {
+		for _, content := range n.NewContents(dormantCount) {
+			putWithoutIntent(n, newRecordUntil(n, content, n.Now().Add(-time.Minute)), n.GetServers()...)
+		}
+		for _, content := range n.NewContents(20) {
+			n.ExpectOutcome(n.NewClient, content, lookup.NotFound)
+		}
+	}
+}
+
 func TestLeaseBeyondTheDeadlineIsNotAcknowledged(t *testing.T) {
 	n := simtest.NewNetwork(t, keyspace.ReplicaCount, 0, simtest.UseShortLifetime)
 	content := n.Store(n.OldClient, 1)[0]
-	simtest.DropIntents(n.GetServers()...)
+	simtest.DenyIntents(n.GetServers()...)
 	deadline := simtest.GetFilterEntry(n.GetServers()[0], simtest.OldVersion, content).Deadline
 	var lastExpiry int64
 	for n.Now().UnixMilli() < deadline {

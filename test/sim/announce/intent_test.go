@@ -41,7 +41,11 @@ func TestClaimIsStoredOnlyAfterAMajorityHasItsIntent(t *testing.T) {
 	}
 	n.ExpectFilterEntries(simtest.OldVersion, contents[0])
 	simtest.DropIntents(servers[:10]...)
+	traffic := n.ObserveWrites(n.OldClient)
 	results, err := n.OldClient.Provide(contents[1])
+	if traffic.EntryCount > 0 {
+		t.Errorf("the provider sent %d entries without a deadline, expected 0", traffic.EntryCount)
+	}
 	if holders := n.GetHolders(simtest.OldVersion, contents[1]); err != nil || results[0].IsStored || results[0].HolderCounts[simtest.OldVersion] != 0 || len(holders) > 0 {
 		t.Fatalf("with intents on 10 replicas the announce returned %+v and error %v, and has %d holders; expected none", results, err, len(holders))
 	}
@@ -117,12 +121,54 @@ func TestIntentIsAcknowledgedOnlyUnderItsViewByAnAcceptedDisk(t *testing.T) {
 	expectReceipt("restarted without coordinators", server, false, func(*wire.Intent) {})
 }
 
+// The requests arrive at one instant, so all of them count in the server's loads.
+func TestAnonymousIntentsAreSmallAndKeepNoWriteOut(t *testing.T) {
+	n := newIntentNetwork(t)
+	server := n.GetServers()[0]
+	intent := newIntent(n, server, n.NewContents(1)[0])
+	large := *intent
+	large.IsAnonymous, large.Fingerprints = true, make([]keyfilter.Fingerprint, wire.MaxAnonymousIntentCount+1)
+	if _, err := n.SendRequest(n.OldClient, server, &large); err == nil {
+		t.Errorf("the server took an anonymous intent of %d keys", len(large.Fingerprints))
+	}
+	anonymous, busyCount := *intent, 0
+	anonymous.IsAnonymous = true
+	countRefusal := func(reply wire.Message) {
+		if _, isFailure := reply.(*wire.Failure); isFailure {
+			busyCount++
+		}
+	}
+	for range 1000 {
+		server.Peer.HandleRequest(host.Caller{}, &anonymous, countRefusal)
+	}
+	anonymousCount := busyCount
+	if server.Peer.HandleRequest(host.Caller{ID: n.OldClient.Key.ID()}, intent, countRefusal); anonymousCount == 0 || busyCount > anonymousCount {
+		t.Errorf("the server refused %d anonymous intents and %d others, expected some and 0", anonymousCount, busyCount-anonymousCount)
+	}
+}
+
+func TestAnnounceAuthenticatesAnIntentThatServersRefuse(t *testing.T) {
+	n := newIntentNetwork(t)
+	refusalCount := 0
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
+		intent, isIntent := request.(*wire.Intent)
+		if isIntent && intent.IsAnonymous {
+			refusalCount++
+			send(wire.NewFailure(wire.FailureBusy, "injected failure"))
+		}
+		return isIntent && intent.IsAnonymous
+	})
+	if n.Store(n.OldClient, 1); refusalCount != keyspace.ReplicaCount {
+		t.Errorf("the provider sent %d anonymous intents, expected one to each replica", refusalCount)
+	}
+}
+
 func TestFailedIntentDoesNotDelayTheLeasesOfKnownIDs(t *testing.T) {
 	n := newIntentNetwork(t)
 	known, holder := n.Store(n.OldClient, 1)[0], n.GetServers()[0]
 	n.Run(time.Minute)
 	previousExpiry := holder.GetRecords(simtest.OldVersion, known)[0].Lease.Expiry
-	simtest.DropIntents(n.GetServers()...)
+	simtest.DropIntents(n.GetServers()[10:]...)
 	n.OldClient.Peer.Provide([][]byte{known, n.NewContents(1)[0]}, 0, func([]announce.Result, error) {})
 	n.Run(n.Config.RequestTimeout / 2)
 	if expiry := holder.GetRecords(simtest.OldVersion, known)[0].Lease.Expiry; expiry <= previousExpiry {
@@ -133,13 +179,7 @@ func TestFailedIntentDoesNotDelayTheLeasesOfKnownIDs(t *testing.T) {
 func TestKnownIDIsConfirmedBesideAnIDWithoutADeadline(t *testing.T) {
 	n := newIntentNetwork(t)
 	contents := append(n.Store(n.OldClient, 1), n.NewContents(1)...)
-	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
-		_, isIntent := request.(*wire.Intent)
-		if isIntent {
-			send(wire.NewFailure(wire.FailureInternal, "injected failure"))
-		}
-		return isIntent
-	})
+	simtest.DenyIntents(n.GetServers()...)
 	if results, err := n.OldClient.Provide(contents...); err != nil || !results[0].IsStored || results[1].IsStored {
 		t.Errorf("the announce returned %+v and error %v, expected only the first id stored", results, err)
 	}

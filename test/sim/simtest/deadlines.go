@@ -33,6 +33,20 @@ func DropIntents(servers ...*simulation.Node) {
 	})
 }
 
+// DenyIntents makes servers answer every Intent without an acknowledgement until AcceptWrites.
+func DenyIntents(servers ...*simulation.Node) {
+	for _, server := range servers {
+		server.Host.SetHandler(RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			server.Peer.HandleRequest(caller, request, func(reply wire.Message) {
+				if answer, isAnswer := reply.(*wire.IntentReply); isAnswer {
+					answer.Receipt = wire.Receipt{}
+				}
+				send(reply)
+			})
+		}))
+	}
+}
+
 // ExpectFilterEntries expects a holder of content, and that a majority of its replicas keep an entry until the deadline of each.
 func (n *Network) ExpectFilterEntries(version keyspace.Version, content []byte) {
 	n.T.Helper()
