@@ -37,7 +37,7 @@ type Server struct {
 	EntryCount int
 	// SmallProviderCount providers, with a lease each, share the other half.
 	SmallProviderCount int
-	// Expiry is that of the latest lease. The deadlines follow one to two days later.
+	// Expiry is that of the latest lease. The deadlines follow 2.5 to 3 days later, so no refresh is due.
 	Expiry int64
 }
 
@@ -87,7 +87,7 @@ func (s Server) NewBatches() (batches []Batch) {
 			serial := getFirstSerial(providerIndex) + entryCounts[providerIndex]*serialStride + random.Uint64N(serialStride)
 			entryCounts[providerIndex]++
 			added := NewRecord(s.Scheme, leases[providerIndex], serial, contentIndex)
-			added.Deadline = s.Expiry + dayMilliseconds + int64(contentIndex)*7919%dayMilliseconds
+			added.Deadline = s.Expiry + 3*dayMilliseconds - int64(contentIndex)*7919%(dayMilliseconds/2)
 			batch.Records = append(batch.Records, added)
 		}
 		batches = append(batches, batch)
