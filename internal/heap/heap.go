@@ -35,16 +35,25 @@ const (
 	maxLoadedGarbageSize = 256 << 20
 )
 
-// Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
+// Limit paces the garbage collector of a server, and releases what its bursts leave, until ctx ends, unless GOGC is set. It affects
 // the whole process, so only a command may call it.
 func Limit(ctx context.Context) {
-	LimitShared(ctx, func() PeerCounts { return PeerCounts{ServerCount: 1} })
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	var release releaseState
+	go paceCollector(ctx, func(liveSize, allocatedSize uint64) int {
+		if release.isReleaseDue(time.Now(), liveSize, allocatedSize) {
+			debug.FreeOSMemory()
+		}
+		return getGCPercent(liveSize, allocatedSize, PeerCounts{ServerCount: 1})
+	})
 }
 
 // PeerCounts describes the peers that share a process.
 type PeerCounts struct{ ServerCount, ClientCount int }
 
-// LimitShared is Limit for a process that runs several peers. Each gets at most
+// LimitShared paces the collector of a process that runs several peers. Each gets at most
 // the garbage that it would in a process of its own.
 func LimitShared(ctx context.Context, countPeers func() PeerCounts) {
 	if os.Getenv("GOGC") == "" {
