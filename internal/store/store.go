@@ -114,8 +114,8 @@ type Records interface {
 	DeleteIndexed(entries []IndexEntry) error
 	// HasLease is true only if lease is stored, and for most stored leases that have an entry. It does not block.
 	HasLease(lease *record.Lease) bool
-	// IsPreferredLease is HasLease for a lease that outlasts the other stored ones of all its serials.
-	IsPreferredLease(lease *record.Lease) bool
+	// ListDoubtfulClaims returns the claims of those records that a stored withdrawal may cover, although their own lease is none. It does not block.
+	ListDoubtfulClaims(records []record.Record) []record.ClaimID
 	// FindWithdrawals returns up to maxCount distinct withdrawals that cover claims, with or without an entry.
 	FindWithdrawals(claims []record.ClaimID, maxCount int) ([]*record.Lease, error)
 	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored

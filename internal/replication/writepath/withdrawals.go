@@ -23,22 +23,6 @@ func (h *WriteHandler) findWithdrawals(claims []record.ClaimID) (wire.Withdrawal
 	return h.Records.FindWithdrawals(claims, wire.MaxWithdrawalCount)
 }
 
-// listDoubtfulClaims returns the claims that their writer takes for live, and that a stored withdrawal may cover.
-func (h *WriteHandler) listDoubtfulClaims(records []record.Record) (claims []record.ClaimID) {
-	var lease *record.Lease
-	isDoubtful := false
-	for i := range records {
-		if records[i].Lease != lease {
-			lease = records[i].Lease
-			isDoubtful = !lease.IsWithdrawal && !h.Records.IsPreferredLease(lease)
-		}
-		if isDoubtful {
-			claims = append(claims, records[i].Entry.Claim.ClaimID)
-		}
-	}
-	return claims
-}
-
 // extendedEntries takes a provider's entries in ascending order of ID, each with the lease that an Extend has for it.
 type extendedEntries struct {
 	// overridden has the claims under an ordinary lease that a stored withdrawal covers.

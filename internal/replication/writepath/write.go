@@ -126,7 +126,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		}
 		if err == nil {
 			shortIndexes = listShortIndexes(records, deadlines)
-			withdrawals, err = h.findWithdrawals(h.listDoubtfulClaims(records))
+			withdrawals, err = h.findWithdrawals(h.Records.ListDoubtfulClaims(records))
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
 			err = h.newKeyQuotaFailure(full, records)

@@ -55,7 +55,7 @@ func (b *Builder) FinishEntries() {
 			b.index.providers.markLarge(hash, 0)
 		}
 		for _, key := range rest[:count] {
-			b.index.providers.add(hash, key<<32)
+			b.index.providers.add(hash, key<<32, 0)
 		}
 		rest = rest[count:]
 	}

@@ -60,8 +60,8 @@ type LeaseChange struct {
 	Span     record.SerialRange
 	// Segments is ascending and disjoint. The other serials of Span get NoLease.
 	Segments []Segment
-	// IsFirst means that every serial that had a lease keeps it, so only orphans can change.
-	IsFirst bool
+	// FirstReplaced is at most the lowest serial that loses a lease which it had, and nil if there is none.
+	FirstReplaced *uint64
 }
 
 func (change *LeaseChange) findLease(serial uint64) (lease Lease, isInSpan bool) {
@@ -103,7 +103,7 @@ func FindLease(changes []LeaseChange, serial uint64) (lease Lease, isChanged boo
 func (x *Index) Apply(change *Change) {
 	for first := 0; first < len(change.Leases); {
 		changes := change.GetLeaseChanges(change.Leases[first].Provider)
-		if first += len(changes); x.leases.orphanCount > 0 || slices.ContainsFunc(changes, func(c LeaseChange) bool { return !c.IsFirst }) {
+		if first += len(changes); x.leases.orphanCount > 0 || slices.ContainsFunc(changes, x.mayReplaceLease) {
 			x.changeLeases(changes)
 		}
 	}
@@ -114,6 +114,12 @@ func (x *Index) Apply(change *Change) {
 		x.remove(keys)
 	}
 	x.listShrunkProviders()
+}
+
+// mayReplaceLease saves a scan of all entries when a large provider leases serials ahead of its last entry.
+func (x *Index) mayReplaceLease(change LeaseChange) bool {
+	large := x.providers.large[hashProvider(change.Provider)]
+	return change.FirstReplaced != nil && (large == nil || *change.FirstReplaced <= large.maxSerial)
 }
 
 // seek returns the cursor of the first entry that is not below key.
@@ -144,7 +150,7 @@ func (x *Index) add(additions []Addition) {
 		g := newGroup(added.Provider, added.Serial, added.Lease)
 		groupNumber = x.leases.acquire(&g, groupNumber)
 		x.entries.Insert(x.seek(&added.Key), added.Offset, entry{added.Fingerprint, groupNumber, uint32(added.Serial)})
-		x.providers.add(hashProvider(added.Provider), added.Offset)
+		x.providers.add(hashProvider(added.Provider), added.Offset, added.Serial)
 	}
 	// A provider with many additions soon has the first one.
 	x.providers.unlistIfLarge(hashProvider(additions[0].Provider), x.entries.Len())
@@ -167,6 +173,7 @@ func (x *Index) remove(keys []Key) {
 func (x *Index) changeLeases(changes []LeaseChange) {
 	provider := changes[0].Provider
 	var groupNumber uint32
+	count, maxSerial := 0, uint64(0)
 	for _, entries := range x.scanProvider(provider, 0, math.MaxUint64) {
 		isLocked := false
 		for i := range entries {
@@ -174,8 +181,10 @@ func (x *Index) changeLeases(changes []LeaseChange) {
 			if previous.provider != provider {
 				continue
 			}
-			lease, exists := FindLease(changes, previous.getSerial(&entries[i]))
-			if !exists || lease == previous.Lease {
+			count++
+			serial := previous.getSerial(&entries[i])
+			lease, exists := FindLease(changes, serial)
+			if maxSerial = max(maxSerial, serial); !exists || lease == previous.Lease {
 				continue
 			}
 			if !isLocked {
@@ -189,5 +198,8 @@ func (x *Index) changeLeases(changes []LeaseChange) {
 		if isLocked {
 			x.mutex.Unlock()
 		}
+	}
+	if large := x.providers.large[hashProvider(provider)]; large != nil && large.count == count {
+		large.maxSerial = maxSerial
 	}
 }

@@ -61,11 +61,29 @@ func TestProvidersKeepTheirEntriesWhileTheyGrowLargeAndShrink(t *testing.T) {
 				t.Fatalf("step %d: provider %d has %d entries from offset %x, expected %d", step, providerIndex, len(actual), first, len(expected))
 			}
 		}
-		for hash := range x.providers.largeCounts {
+		for hash := range x.providers.large {
 			wasLarge[hash] = true
 		}
 	}
-	if len(wasLarge) < providerCount || len(x.providers.largeCounts) > 2 {
-		t.Errorf("%d providers were large and %d still are, expected at least %d and at most 2", len(wasLarge), len(x.providers.largeCounts), providerCount)
+	if len(wasLarge) < providerCount || len(x.providers.large) > 2 {
+		t.Errorf("%d providers were large and %d still are, expected at least %d and at most 2", len(wasLarge), len(x.providers.large), providerCount)
+	}
+}
+
+func TestLargeProviderGetsTheLeasesOfItsLatestSerials(t *testing.T) {
+	x, provider, getLease := &Index{}, record.ProviderKey{1}, func(expiry uint64) Lease { return Lease{Expiry: int64(expiry), Location: LocationRow} }
+	for serial := range uint64(2 * minLargeCount) {
+		key := Key{Offset: serial << 40, Provider: provider, Serial: serial}
+		x.Apply(&Change{Additions: []Addition{{key, getLease(0)}}})
+		for first := serial + 1; first >= max(serial, 1); first-- { // ahead of the last entry, and then from it
+			span := record.SerialRange{First: first, Last: math.MaxUint64}
+			x.Apply(&Change{Leases: []LeaseChange{{provider, span, []Segment{{span, getLease(first)}}, &span.First}}})
+		}
+		if lease, _ := x.FindLease(key); lease != getLease(serial) {
+			t.Fatalf("serial %d has the lease %+v, expected the expiry %d", serial, lease, serial)
+		}
+	}
+	if len(x.providers.large) != 1 {
+		t.Error("the provider is not large")
 	}
 }

@@ -32,34 +32,41 @@ func (hash providerHash) newKey(offset uint64) uint64 { return uint64(hash)<<32 
 type providerIndex struct {
 	// keys has one for each entry of a provider that is not large.
 	keys sorted.Map[struct{}]
-	// largeCounts has the number of entries of each provider that has so many that a scan of all entries finds them faster.
-	largeCounts map[providerHash]int
+	// large has the providers with so many entries that a scan of all entries finds them faster.
+	large map[providerHash]*largeProvider
+}
+
+// largeProvider is used only by Apply.
+type largeProvider struct {
+	count int
+	// maxSerial is at least the highest serial of its entries. It is exact after a change of leases.
+	maxSerial uint64
 }
 
 // getLargeThreshold returns the entries from which a provider is large, among entryCount.
 func getLargeThreshold(entryCount int) int { return max(minLargeCount, entryCount/seekCost) }
 
-func (p *providerIndex) add(hash providerHash, offset uint64) {
-	if count, isLarge := p.largeCounts[hash]; isLarge {
-		p.largeCounts[hash] = count + 1
+func (p *providerIndex) add(hash providerHash, offset, serial uint64) {
+	if large := p.large[hash]; large != nil {
+		large.count, large.maxSerial = large.count+1, max(large.maxSerial, serial)
 	} else {
 		p.keys.Insert(p.keys.Seek(hash.newKey(offset)), hash.newKey(offset), struct{}{})
 	}
 }
 
 func (p *providerIndex) remove(hash providerHash, offset uint64) {
-	if count, isLarge := p.largeCounts[hash]; isLarge {
-		p.largeCounts[hash] = count - 1
+	if large := p.large[hash]; large != nil {
+		large.count--
 	} else {
 		p.keys.Delete(p.keys.Seek(hash.newKey(offset)))
 	}
 }
 
 func (p *providerIndex) markLarge(hash providerHash, count int) {
-	if p.largeCounts == nil {
-		p.largeCounts = map[providerHash]int{}
+	if p.large == nil {
+		p.large = map[providerHash]*largeProvider{}
 	}
-	p.largeCounts[hash] = count
+	p.large[hash] = &largeProvider{count, math.MaxUint64}
 }
 
 // unlistIfLarge drops the keys of a provider that has become large.
@@ -76,22 +83,22 @@ func (p *providerIndex) unlistIfLarge(hash providerHash, entryCount int) {
 
 // listShrunkProviders restores the keys of the providers that are no longer large. Only Apply may call it.
 func (x *Index) listShrunkProviders() {
-	for hash, count := range x.providers.largeCounts {
-		if count*shrinkFactor >= getLargeThreshold(x.entries.Len()) {
+	for hash, large := range x.providers.large {
+		if large.count*shrinkFactor >= getLargeThreshold(x.entries.Len()) {
 			continue
 		}
 		var own []uint64
 		for offsets, entries := range x.entries.ScanChunks(x.entries.Seek(0), math.MaxUint64) {
-			for i := 0; i < len(entries) && len(own) < count; i++ {
+			for i := 0; i < len(entries) && len(own) < large.count; i++ {
 				if hashProvider(x.leases.rows[entries[i].groupNumber].provider) == hash {
 					own = append(own, offsets[i])
 				}
 			}
 		}
 		x.mutex.Lock()
-		delete(x.providers.largeCounts, hash)
+		delete(x.providers.large, hash)
 		for _, offset := range own {
-			x.providers.add(hash, offset)
+			x.providers.add(hash, offset, 0)
 		}
 		x.mutex.Unlock()
 	}
@@ -101,7 +108,7 @@ func (x *Index) listShrunkProviders() {
 // first to last that include all those of provider.
 func (x *Index) scanProvider(provider record.ProviderKey, first, last uint64) iter.Seq2[[]uint64, []entry] {
 	hash, listed := hashProvider(provider), &x.providers.keys
-	if _, isLarge := x.providers.largeCounts[hash]; isLarge {
+	if x.providers.large[hash] != nil {
 		return x.entries.ScanChunks(x.entries.Seek(first), last)
 	}
 	return func(yield func([]uint64, []entry) bool) {

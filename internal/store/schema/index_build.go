@@ -65,14 +65,17 @@ func appendIndexSegments(segments []index.Segment, rows ...*leaseRow) []index.Se
 
 // newLeaseChange returns the effect of edit on the index.
 func newLeaseChange(edit *leaseEdit) index.LeaseChange {
-	change := index.LeaseChange{Provider: edit.provider, Span: edit.getSpan(), Segments: appendIndexSegments(nil, edit.added...), IsFirst: true}
+	change := index.LeaseChange{Provider: edit.provider, Span: edit.getSpan(), Segments: appendIndexSegments(nil, edit.added...)}
 	rest := change.Segments
 	for _, previous := range appendIndexSegments(nil, edit.removed...) {
 		for len(rest) > 0 && rest[0].Last < previous.First {
 			rest = rest[1:]
 		}
-		if len(rest) == 0 || rest[0].Lease != previous.Lease || rest[0].First > previous.First || rest[0].Last < previous.Last {
-			change.IsFirst = false
+		if len(rest) == 0 || rest[0].Lease != previous.Lease || rest[0].First > previous.First {
+			change.FirstReplaced = &previous.First
+			break
+		} else if rest[0].Last < previous.Last {
+			change.FirstReplaced = new(rest[0].Last + 1)
 			break
 		}
 	}

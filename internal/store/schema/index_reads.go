@@ -23,20 +23,29 @@ const maxSkippedEntryCount = 32
 
 // HasLease implements store.Records.
 func (r *Records) HasLease(lease *record.Lease) bool {
-	return r.hasLeaseIn(lease, index.LocationOwnRow, index.LocationRow, index.LocationShared)
+	return len(lease.Serials) > 0 && findLocation(&r.indexed.index, &storedLease{Lease: *lease, digest: lease.ComputeDigest()}) != index.LocationNone
 }
 
-// IsPreferredLease implements store.Records.
-func (r *Records) IsPreferredLease(lease *record.Lease) bool {
-	return r.hasLeaseIn(lease, index.LocationOwnRow)
+// findLocation returns LocationNone for a lease that no entry of indexed has, and may for another.
+func findLocation(indexed *index.Index, lease *storedLease) index.Location {
+	for _, location := range []index.Location{index.LocationOwnRow, index.LocationRow, index.LocationShared} {
+		if indexed.HasLease(record.NewProviderKey(lease.Provider), lease.Serials[0].First, lease.describe(location)) {
+			return location
+		}
+	}
+	return index.LocationNone
 }
 
-func (r *Records) hasLeaseIn(lease *record.Lease, locations ...index.Location) bool {
-	described := index.Lease{Expiry: lease.Expiry, Digest: lease.ComputeDigest(), IsWithdrawal: lease.IsWithdrawal}
-	return len(lease.Serials) > 0 && slices.ContainsFunc(locations, func(location index.Location) bool {
-		described.Location = location
-		return r.indexed.index.HasLease(record.NewProviderKey(lease.Provider), lease.Serials[0].First, described)
-	})
+// ListDoubtfulClaims implements store.Records.
+func (r *Records) ListDoubtfulClaims(records []record.Record) (claims []record.ClaimID) {
+	for i := range records {
+		claim := &records[i].Entry.Claim
+		lease, _ := r.indexed.index.FindLease(index.Key{Offset: record.GetOffset(records[i].Position), Provider: record.NewProviderKey(claim.Provider), Serial: claim.Serial})
+		if (lease.IsWithdrawal || lease.Location == index.LocationNone) && !records[i].Lease.IsWithdrawal {
+			claims = append(claims, claim.ClaimID)
+		}
+	}
+	return claims
 }
 
 // PeekIndex implements store.Records.

@@ -46,7 +46,7 @@ func requireIndexOfRows(t *testing.T, records *Records) {
 	t.Helper()
 	var expected, actual []store.IndexEntry
 	storetest.RequireNoError(t, records.database.View(func(reader kv.Reader) {
-		rows := leaseReader{Reader: reader, decoded: &digestCache{}}
+		rows := leaseReader{Reader: reader, decoded: &digestCache{}, rows: &leaseRowSet{}}
 		for key, data := range kv.ScanPrefix(reader, entryTable.newKey()) {
 			id := parseEntryKey(key)
 			value, _ := parseEntryValue(reader, key, data)

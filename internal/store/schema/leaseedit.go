@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/index"
 )
 
 // leaseEdit replaces consecutive rows of one provider, both in ascending order.
@@ -29,8 +30,8 @@ func (edit *leaseEdit) getGrowth() (growth int) {
 // offeredLease is a lease of a Put.
 type offeredLease struct {
 	storedLease
-	// isInOwnRow is set by planLeaseEdits, to the result of transaction.isInOwnRow.
-	isInOwnRow bool
+	// location is set by planLeaseEdits, to the result of transaction.findLocation.
+	location index.Location
 }
 
 // groupLeases returns the leases of a Put by provider, in ascending order of their keys. It sets the lease of each of entries.
@@ -72,7 +73,7 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*offeredLease) 
 	provider, pool := record.NewProviderKey(leases[0].Provider), leasePool{}
 	var added []segment
 	for _, lease := range leases {
-		if lease.isInOwnRow = t.isInOwnRow(provider, &lease.storedLease); !lease.isInOwnRow && !t.isStored(provider, &lease.storedLease) {
+		if lease.location = t.findLocation(provider, &lease.storedLease); lease.location == index.LocationNone && !t.isStored(provider, &lease.storedLease) {
 			added = pool.appendSegments(added, &lease.storedLease, record.SerialRange{Last: math.MaxUint64})
 		}
 	}

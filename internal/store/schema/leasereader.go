@@ -19,7 +19,7 @@ type leaseReader struct {
 	// index is nil in an update, which must also see the updates that are not durable yet.
 	index *index.Index
 	// rows has the plain rows that were read, and empty rows for gaps.
-	rows leaseRowSet
+	rows *leaseRowSet
 	// indexed is the last indexed row that was read, which saves ascending serials a seek. It has slices of buffer.
 	indexed indexedRow
 	buffer  []byte

@@ -150,7 +150,7 @@ func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEnt
 		t.batch.Set(key, take(value.appendEncoding(buffer)))
 		added := &t.change.Additions[i]
 		added.Key = entry.id.getIndexKey()
-		if added.Fingerprint = entry.fingerprint; entry.lease.isInOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
+		if added.Fingerprint = entry.fingerprint; entry.lease.location == index.LocationOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
 			added.Lease = entry.lease.describe(index.LocationOwnRow)
 		} else {
 			added.Lease = t.describeLease(added.Provider, added.Serial)

@@ -76,7 +76,7 @@ func (t *transaction) writeUsage() (total usage) {
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
 	t := &transaction{
-		leaseReader: &leaseReader{decoded: &r.decodedLeases}, usageDifferences: map[account]usage{}, references: referenceChanges{},
+		leaseReader: &leaseReader{decoded: &r.decodedLeases, rows: &r.indexed.cache.rows}, usageDifferences: map[account]usage{}, references: referenceChanges{},
 		committed: &r.indexed.index, cache: &r.indexed.cache, change: &memoryChange{}, earliestExpiry: math.MaxInt64,
 	}
 	defer func() { r.lowerEarliestExpiry(t.earliestExpiry) }()
@@ -102,7 +102,7 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 // view runs read on a snapshot.
 func (r *Records) view(read func(*leaseReader)) error {
 	return r.database.View(func(reader kv.Reader) {
-		read(&leaseReader{Reader: reader, decoded: &r.decodedLeases, index: &r.indexed.index})
+		read(&leaseReader{Reader: reader, decoded: &r.decodedLeases, rows: &leaseRowSet{}, index: &r.indexed.index})
 	})
 }
 
@@ -115,13 +115,12 @@ func (t *transaction) mayHaveEntries(id *entryID) bool {
 	})
 }
 
-// isInOwnRow is true only if lease is stored, and is the preferred lease of all its serials. It reads no row.
-func (t *transaction) isInOwnRow(provider providerKey, lease *storedLease) bool {
-	return !t.hasPendingLeaseChange(provider) && t.committed.HasLease(provider, lease.Serials[0].First, lease.describe(index.LocationOwnRow))
-}
-
-func (t *transaction) hasPendingLeaseChange(provider providerKey) bool {
-	return slices.ContainsFunc(t.pending, func(change pendingChange) bool { return len(change.GetLeaseChanges(provider)) > 0 })
+// findLocation is that of the index, unless that may be outdated. A lease with a location has all its serials merged into the rows.
+func (t *transaction) findLocation(provider providerKey, lease *storedLease) index.Location {
+	if slices.ContainsFunc(t.pending, func(change pendingChange) bool { return len(change.GetLeaseChanges(provider)) > 0 }) {
+		return index.LocationNone
+	}
+	return findLocation(t.committed, lease)
 }
 
 // describeLease returns the lease that a serial has after the lease edits of this transaction.

@@ -1,11 +1,18 @@
 package schema
 
 import (
+	"math"
+
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// maxUpdateCacheSize bounds the rows and the providers of an updateCache.
-const maxUpdateCacheSize = 256
+const (
+	// maxUpdateCacheSize bounds the counters and the providers of an updateCache.
+	maxUpdateCacheSize = 256
+	// maxKeptRowSize bounds the bytes of its lease rows between updates.
+	maxKeptRowSize = 32 << 10
+)
 
 // updateCache holds what nearly every update of the records reads, so that a small write of a recent
 // writer reads nothing from the database. It describes the state after the update with updateNumber,
@@ -16,6 +23,7 @@ type updateCache struct {
 	counters map[string][]byte
 	// freeSerials has, for some providers, a serial above all their lease rows.
 	freeSerials map[providerKey]uint64
+	rows        leaseRowSet
 }
 
 func isCounterKey(key []byte) bool {
@@ -31,7 +39,7 @@ type cachingReader struct {
 // beginUpdate empties the cache if it is full, or if an update that it has seen is lost.
 func (c *updateCache) beginUpdate(reader kv.Reader) kv.Reader {
 	if c.counters == nil || c.updateNumber != reader.GetUpdateNumber() || max(len(c.counters), len(c.freeSerials)) > maxUpdateCacheSize {
-		*c = updateCache{reader.GetUpdateNumber(), map[string][]byte{}, map[providerKey]uint64{}}
+		*c = updateCache{reader.GetUpdateNumber(), map[string][]byte{}, map[providerKey]uint64{}, leaseRowSet{}}
 	}
 	return &cachingReader{reader, c}
 }
@@ -46,12 +54,16 @@ func (c *updateCache) endUpdate(reader kv.Reader, batch kv.Batch) {
 			c.counters[string(mutation.Key)] = mutation.Value
 		} else if table(mutation.Key[0]) == leaseTable {
 			provider, lastSerial := parseLeaseKey(reader, mutation.Key)
+			c.rows.replace(provider, record.SerialRange{Last: math.MaxUint64})
 			if serial, exists := c.freeSerials[provider]; exists && lastSerial >= serial {
 				if c.freeSerials[provider] = lastSerial + 1; lastSerial+1 == 0 {
 					delete(c.freeSerials, provider)
 				}
 			}
 		}
+	}
+	if c.rows.size > maxKeptRowSize {
+		c.rows = leaseRowSet{}
 	}
 	if reader.Err() != nil { // it has then found nothing
 		c.counters = nil

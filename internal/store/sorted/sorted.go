@@ -12,6 +12,8 @@ import (
 const (
 	// maxChunkLength bounds the elements that one insertion moves.
 	maxChunkLength = 256
+	// loadedChunkLength is where ascending insertions end a chunk. With full chunks, each later insertion would split one.
+	loadedChunkLength = maxChunkLength * 3 / 4
 	// windowRadius exceeds the error of most estimates of a random key's index in a chunk.
 	windowRadius = 10
 )
@@ -142,6 +144,8 @@ func (m *Map[V]) Insert(c Cursor[V], key uint64, value V) {
 	}
 	if len(m.chunks) == 0 {
 		m.chunks, m.lastKeys = make([]chunk[V], 1), make([]uint64, 1)
+	} else if c.chunkIndex == len(m.chunks)-1 && c.index == len(m.chunks[c.chunkIndex].keys) && c.index >= loadedChunkLength {
+		c = m.appendChunk()
 	} else if len(m.chunks[c.chunkIndex].keys) == maxChunkLength {
 		c = m.splitChunk(c)
 	}
@@ -159,18 +163,22 @@ func insertElement[T any](elements []T, index int, inserted T) []T {
 	return append(append(append(slices.Grow([]T(nil), len(elements)+1), elements[:index]...), inserted), elements[index:]...)
 }
 
-// splitChunk divides the full chunk of c, and returns the same position. The
-// caller must insert there, since the second part may be empty.
+// appendChunk adds an empty chunk, into which the caller must insert.
+func (m *Map[V]) appendChunk() Cursor[V] {
+	var last chunk[V]
+	if m.length > 16*maxChunkLength { // a large map that grows at its end is being loaded
+		last = last.resize(loadedChunkLength)
+	}
+	m.chunks, m.lastKeys = append(m.chunks, last), append(m.lastKeys, 0)
+	return Cursor[V]{source: m, chunkIndex: len(m.chunks) - 1}
+}
+
+// splitChunk halves the full chunk of c, and returns the same position.
 func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
 	const halfLength = maxChunkLength / 2
 	full := m.chunks[c.chunkIndex]
-	lower, upper := full, chunk[V]{}
-	if c.index < maxChunkLength || c.chunkIndex < len(m.chunks)-1 {
-		lower = chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength)
-		upper = chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength)
-	} else if m.length > 16*maxChunkLength {
-		upper = upper.resize(maxChunkLength) // a large map that grows at its end is being loaded
-	}
+	lower := chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength)
+	upper := chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength)
 	m.chunks[c.chunkIndex] = upper
 	m.chunks, m.lastKeys = slices.Insert(m.chunks, c.chunkIndex, lower), slices.Insert(m.lastKeys, c.chunkIndex, lower.keys[len(lower.keys)-1])
 	if c.index >= len(lower.keys) {
