@@ -11,8 +11,8 @@ const (
 	targetBacklog = 200 * time.Millisecond
 	// maxBacklog is the work from which admitted writers need a new grant.
 	maxBacklog = 4 * targetBacklog
-	// grantLifetime is how long a write may take to arrive, and a waiter to return.
-	grantLifetime = 2 * time.Second
+	// GrantLifetime is how long a write may take to arrive, and a waiter to return.
+	GrantLifetime = 2 * time.Second
 	// minRetryDelay and maxRetryDelay bound the time after which a waiter asks again.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -76,12 +76,12 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 		backlog += r.getPause(now)
 	}
 	if backlog+min(olderWork, targetBacklog) < 2*targetBacklog {
-		r.addGrant(reservation[Writer]{writer: writer, load: min(load, maxGrantLoad), deadline: now + grantLifetime})
+		r.addGrant(reservation[Writer]{writer: writer, load: min(load, maxGrantLoad), deadline: now + GrantLifetime})
 		return 0
 	}
 	// Less than the expected wait, because a late return leaves the server idle.
 	retryDelay = min(max(backlog-targetBacklog+olderWork*3/4, minRetryDelay), maxRetryDelay)
-	r.waiters = slices.Insert(r.waiters, rank, reservation[Writer]{writer, id, load, now - age, now + retryDelay + grantLifetime})
+	r.waiters = slices.Insert(r.waiters, rank, reservation[Writer]{writer, id, load, now - age, now + retryDelay + GrantLifetime})
 	r.waiters = r.waiters[:min(len(r.waiters), maxListLength)]
 	return retryDelay
 }

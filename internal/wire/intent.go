@@ -13,6 +13,8 @@ const (
 	MaxIntentCount = 8192
 	// MaxAnonymousIntentCount bounds what a caller without a validated address can write.
 	MaxAnonymousIntentCount = 16
+	// IntentKeysPerRecord is how many filter entries a server syncs in the time that it stores one record.
+	IntentKeysPerRecord = 8
 	// MaxIntentKeySize bounds the encoding of one fingerprint.
 	MaxIntentKeySize = 7
 )
@@ -28,6 +30,8 @@ type Intent struct {
 	IsConfirmed bool
 	// IsAnonymous lets the request travel in the first packet, while the session for its Store is set up.
 	IsAnonymous bool
+	// NeedsGrant stands for a Reserve of one record for each fingerprint, which would wait for nobody.
+	NeedsGrant bool
 	// Fingerprints has the shortest encoding in ascending order.
 	Fingerprints []keyfilter.Fingerprint
 	// Purpose is not encoded.
@@ -41,7 +45,7 @@ func (m *Intent) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Optional(c, &m.Credential)
 	codec.Uint(c, &m.Expiry)
-	c.Flags(&m.IsConfirmed, &m.IsAnonymous)
+	c.Flags(&m.IsConfirmed, &m.IsAnonymous, &m.NeedsGrant)
 	var previous keyfilter.Fingerprint
 	codec.SliceFunc(c, &m.Fingerprints, MaxIntentCount, func(fingerprint *keyfilter.Fingerprint) {
 		distance := (*fingerprint - previous) & keyfilter.MaxFingerprint
@@ -60,11 +64,13 @@ type IntentReply struct {
 	Receipt Receipt
 	// HasDeadline means that one of the keys has a future deadline here, so the server would take its claim without a quorum.
 	HasDeadline bool
+	// IsGranted means that the caller may send its records without a Reserve.
+	IsGranted bool
 }
 
 // Code implements codec.Value.
 func (m *IntentReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
-	c.Flags(&m.HasDeadline)
+	c.Flags(&m.HasDeadline, &m.IsGranted)
 }

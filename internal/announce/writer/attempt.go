@@ -46,11 +46,10 @@ type regionAttempt struct {
 	// those that leave a quorum.
 	canPush bool
 	// number counts the attempts for these records, from 1.
-	number int
-	// intentFailureCount is those of them whose intents have failed.
-	intentFailureCount int
-	// failedIntent is nil unless this attempt's has left a record without a deadline.
-	failedIntent *Intent
+	number        int
+	intentHistory IntentHistory
+	// intent is nil if the attempt has needed none, and failedIntent unless it has left a record without a deadline.
+	intent, failedIntent *Intent
 	// settled has the settled servers that acknowledged them under view, in this
 	// attempt or earlier ones. They are not asked again.
 	settled map[identity.PeerID]bool

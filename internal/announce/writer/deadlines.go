@@ -28,7 +28,7 @@ func (a *regionAttempt) requestDeadlines(done func()) {
 	}
 	intent := &Intent{
 		Router: a.router, Throttle: w.Throttle, View: a.view, Fingerprints: make([]keyfilter.Fingerprint, len(indexes)), Purpose: w.getPurpose(),
-		IsEnabled: w.IsEnabled, BusyTimeout: w.Timeout, FailureCount: a.intentFailureCount,
+		IsEnabled: w.IsEnabled, BusyTimeout: w.Timeout, History: a.intentHistory, IsUrgent: len(w.Records) <= wire.MaxAnonymousIntentCount,
 	}
 	for i, index := range indexes {
 		intent.Fingerprints[i] = keyfilter.NewFingerprint(w.Records[index].Position)
@@ -45,8 +45,8 @@ func (a *regionAttempt) requestDeadlines(done func()) {
 		for i, index := range indexes {
 			w.Records[index].Deadline = max(w.Records[index].Deadline, intent.Deadlines[i])
 		}
-		if slices.Contains(intent.Deadlines, 0) {
-			a.failedIntent, a.intentFailureCount, a.isAcknowledged = intent, a.intentFailureCount+1, intent.HasAcknowledgement
+		if a.intent, a.intentHistory = intent, intent.History; slices.Contains(intent.Deadlines, 0) {
+			a.failedIntent, a.isAcknowledged = intent, intent.HasAcknowledgement
 			a.onRefusal(cmp.Or(intent.refusal, errShortDeadline))
 		}
 		done()

@@ -75,8 +75,8 @@ type exchange struct {
 	shortIndexes []int
 	// hasShortDeadline is that of the last ExtendReply.
 	hasShortDeadline bool
-	// hasDeadline is that of the last IntentReply.
-	hasDeadline bool
+	// intentReply is the last one, or nil.
+	intentReply *wire.IntentReply
 	// hasRegionBounds means that the last Extend named the whole region instead of its records'
 	// offsets, which the policy, or a newer one, may hide. The reply's digests may then count other records.
 	hasRegionBounds bool
@@ -154,7 +154,7 @@ func (e *exchange) handleReply(r *request, message wire.Message) {
 		e.received, receipt, e.pressure, withdrawals = &reply.Context, reply.Receipt, reply.Pressure, reply.Withdrawals
 		e.shortIndexes = reply.ShortIndexes
 	case *wire.IntentReply:
-		e.received, receipt, e.hasDeadline = &reply.Context, reply.Receipt, reply.HasDeadline
+		e.received, receipt, e.intentReply = &reply.Context, reply.Receipt, reply
 	case *wire.ExtendReply:
 		e.received, receipt, cells, withdrawals = &reply.Context, reply.Receipt, reply.Cells, reply.Withdrawals
 		if e.hasShortDeadline = reply.HasShortDeadline; e.onRemainingClaims != nil {

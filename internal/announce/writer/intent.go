@@ -1,11 +1,10 @@
 package writer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/announce/confirm"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
@@ -18,11 +17,16 @@ import (
 const (
 	// intentPageConcurrency keeps the links busy while a page waits for its quorum.
 	intentPageConcurrency = 8
-	// intentKeysPerRecord is how many filter entries a server syncs in the time that it stores one record.
-	intentKeysPerRecord = 8
-	// intentOverhead is the encoding of an Intent without fingerprints and views.
-	intentOverhead = 24
+	// maxHalvingCount bounds the requests that smaller pages add.
+	maxHalvingCount = 4
 )
+
+// IntentHistory is what an Intent learns from the earlier attempts for its keys. The zero value has none.
+type IntentHistory struct {
+	failureCount int
+	// lateCount is the failures whose requests took longer to leave than a quorum allows. Each halves the pages.
+	lateCount int
+}
 
 // Intent gets deadlines for keys of one region. It makes one attempt.
 type Intent struct {
@@ -35,8 +39,10 @@ type Intent struct {
 	// IsEnabled is as in Write. BusyTimeout ends the wait for a busy server.
 	IsEnabled   func() bool
 	BusyTimeout time.Duration
-	// FailureCount is the earlier attempts for these keys. Each halves the pages, which a slow link may need.
-	FailureCount int
+	// IsUrgent asks all replicas at once, in the first packet. It allows wire.MaxAnonymousIntentCount keys.
+	IsUrgent bool
+	// History includes this attempt once it has ended.
+	History IntentHistory
 	// IsFromHolder exempts the requests from the policy check. A holder's keys are known to the other replicas.
 	IsFromHolder bool
 
@@ -46,6 +52,10 @@ type Intent struct {
 	HasAcknowledgement bool
 	// informed has the replicas that know a deadline for one of the keys, in the order of their replies.
 	informed []identity.Endpoint
+	// grantTimes has the uptime at which a replica has admitted the Stores that follow.
+	grantTimes map[identity.PeerID]time.Duration
+	// hasLateRequest means that an acknowledgement did not count for the time of its request.
+	hasLateRequest bool
 	// refusal is the latest one of any replica.
 	refusal error
 	// expiry is the same for all pages, which keeps the encodings of Stores and filters short.
@@ -66,16 +76,46 @@ func (in *Intent) Start(done func()) {
 	networkTime, _ := in.Router.GetNetworkTime()
 	in.expiry, in.Deadlines = in.Router.Network.GetIntentExpiry(networkTime), make([]int64, len(in.Fingerprints))
 	hasFailed := false
+	in.grantTimes = map[identity.PeerID]time.Duration{}
 	in.sendPages(func(p *intentPage, finish func()) {
 		if hasFailed && p.isSuperseded() {
 			in.Router.AfterFunc(0, finish)
 			return
 		}
-		p.start(false, func() {
+		p.start(func() {
 			hasFailed = hasFailed || slices.Contains(p.deadlines, 0)
 			finish()
 		})
-	}, done)
+	}, func() {
+		if hasFailed {
+			in.History.failureCount++
+		}
+		if hasFailed && in.hasLateRequest {
+			in.History.lateCount++
+		}
+		done()
+	})
+}
+
+func (in *Intent) recordReply(server identity.Endpoint, reply *wire.IntentReply) {
+	if reply == nil {
+		return
+	}
+	if reply.HasDeadline && !slices.Contains(in.informed, server) {
+		in.informed = append(in.informed, server)
+	}
+	if reply.IsGranted {
+		in.grantTimes[server.ID] = in.Router.Uptime()
+	}
+}
+
+// hasGrant reports whether a Store to server needs no wire.Reserve now. in may be nil.
+func (in *Intent) hasGrant(server identity.PeerID) bool {
+	if in == nil {
+		return false
+	}
+	grantTime, isGranted := in.grantTimes[server]
+	return isGranted && in.Router.Uptime()-grantTime < flow.GrantLifetime/2
 }
 
 // SendConfirmation follows Start. It tells the replicas the deadlines, and runs done once each
@@ -89,8 +129,8 @@ func (in *Intent) SendConfirmation(credential *view.View, done func()) {
 		}
 	}
 	confirmed.sendPages(func(p *intentPage, finish func()) {
-		p.credential = credential
-		p.start(true, finish)
+		p.isConfirmed, p.credential = true, credential
+		p.start(finish)
 	}, done)
 }
 
@@ -115,123 +155,5 @@ func (in *Intent) getPageSize() int {
 	if rate := in.Throttle.getMaxRate(); rate > 0 {
 		requestSize = min(requestSize, int(float64(rate)*in.Router.Network.MembershipLease.Seconds())/4/keyspace.ReplicaCount)
 	}
-	return min(max(requestSize/wire.MaxIntentKeySize>>min(in.FailureCount, 4), MaxUrgentCount), wire.MaxIntentCount)
-}
-
-// intentCell is the keys of a page that have one replica set.
-type intentCell struct {
-	indexes []int
-	tally   confirm.IntentTally
-}
-
-// intentPage sends one request to each replica of some keys.
-type intentPage struct {
-	round
-	intent       *Intent
-	fingerprints []keyfilter.Fingerprint
-	deadlines    []int64
-	credential   *view.View
-	// firstSendTime is 0 before the first request.
-	firstSendTime time.Duration
-	// pendingCount is the cells without a deadline.
-	pendingCount int
-}
-
-// divide returns the cells of each member of the view.
-func (p *intentPage) divide() (shares [][]*intentCell) {
-	shares = make([][]*intentCell, len(p.view.Members))
-	var cells []*intentCell
-	finder := view.NewCellFinder(p.view)
-	for index, fingerprint := range p.fingerprints {
-		number := finder.Find(new(fingerprint.GetFirstPosition()))
-		if number == len(cells) {
-			cells = append(cells, &intentCell{tally: p.getRule().NewIntentTally(p.router.Network.MembershipLease)})
-			for _, member := range finder.Cells[number].Replicas {
-				shares[member] = append(shares[member], cells[number])
-			}
-		}
-		cells[number].indexes = append(cells[number].indexes, index)
-	}
-	p.pendingCount = len(cells)
-	return shares
-}
-
-// start runs done in a later callback. Unless isConfirmed, that is at the latest when the last cell has its deadline.
-func (p *intentPage) start(isConfirmed bool, done func()) {
-	shares, runningCount := p.divide(), 0
-	finish := func() {
-		p.isStopped = true
-		done()
-	}
-	// Providers that start together must not all begin with the same server.
-	first := p.router.Random().IntN(len(shares) + 1)
-	for rank := range shares {
-		member := (first + rank) % len(shares)
-		if len(shares[member]) == 0 {
-			continue
-		}
-		runningCount++
-		p.send(p.view.Members[member].Endpoint, shares[member], isConfirmed, func() {
-			if runningCount--; runningCount == 0 || !isConfirmed && (p.pendingCount == 0 || p.isSuperseded()) {
-				finish()
-			}
-		})
-	}
-	if runningCount == 0 {
-		p.router.AfterFunc(0, finish)
-	}
-}
-
-// send runs done after it has counted the result, unless the page has stopped.
-func (p *intentPage) send(server identity.Endpoint, share []*intentCell, isConfirmed bool, done func()) {
-	message := wire.Intent{Credential: p.credential, Expiry: p.intent.expiry, IsConfirmed: isConfirmed, Purpose: p.intent.Purpose}
-	for _, c := range share {
-		for _, index := range c.indexes {
-			message.Fingerprints = append(message.Fingerprints, p.fingerprints[index])
-		}
-	}
-	slices.Sort(message.Fingerprints)
-	var sendTime time.Duration
-	e, r := p.newExchange(server), &request{}
-	r.size, r.recordCount = intentOverhead+wire.MaxIntentKeySize*len(message.Fingerprints), len(message.Fingerprints)/intentKeysPerRecord
-	r.isThrottled, r.isPolicyExempt = len(p.intent.Fingerprints) > MaxUrgentCount, p.intent.IsFromHolder
-	if r.isThrottled {
-		message.ResentSize = &p.throttle.loss.resentSize
-	}
-	r.newMessage = func(context wire.Context) wire.Message {
-		sendTime = p.router.Uptime()
-		p.firstSendTime = cmp.Or(p.firstSendTime, sendTime)
-		sent := message
-		sent.Context = context
-		sent.IsAnonymous = !p.intent.IsFromHolder && len(p.intent.Fingerprints) <= wire.MaxAnonymousIntentCount && r.busyCount+p.intent.FailureCount == 0
-		return &sent
-	}
-	r.done = func(_ []wire.CellDigest, err error) {
-		if err != nil {
-			e.receipt = wire.Receipt{}
-		}
-		if e.hasDeadline && !slices.Contains(p.intent.informed, server) {
-			p.intent.informed = append(p.intent.informed, server)
-		}
-		if !isConfirmed {
-			p.addReceipt(share, e.receipt, sendTime-p.firstSendTime)
-		}
-		done()
-	}
-	e.send(r)
-}
-
-func (p *intentPage) addReceipt(share []*intentCell, receipt wire.Receipt, sendDelay time.Duration) {
-	p.intent.HasAcknowledgement = p.intent.HasAcknowledgement || receipt.IsAcknowledged
-	for _, c := range share {
-		if c.tally.IsConfirmed() {
-			continue
-		}
-		if c.tally.Add(receipt.IsAcknowledged, receipt.IsSettled, sendDelay); c.tally.IsConfirmed() {
-			for _, index := range c.indexes {
-				p.deadlines[index] = p.intent.expiry
-			}
-			p.pendingCount--
-		}
-	}
+	return min(max(requestSize/wire.MaxIntentKeySize>>min(in.History.lateCount, maxHalvingCount), MaxUrgentCount), wire.MaxIntentCount)
 }

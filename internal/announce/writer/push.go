@@ -78,6 +78,9 @@ func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDige
 		}
 		a.write.HasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
+	if a.intent.hasGrant(e.server.ID) {
+		t.applyGrant()
+	}
 	t.advance()
 }
 

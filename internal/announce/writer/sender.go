@@ -57,6 +57,8 @@ type outboundRequest struct {
 	hasOnlyLeases bool
 	// isPolicyExempt means that its server may know its keys under any policy.
 	isPolicyExempt bool
+	// extraTimeout is added to the timeout that follows from recordCount.
+	extraTimeout time.Duration
 	// isThrottled makes a small request wait like a large one.
 	isThrottled bool
 	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that need a wire.Reserve.
@@ -184,7 +186,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		s.failUnsent(r, release, errKeyspaceDropped)
 		return
 	}
-	request, timeout := r.build(), wire.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
+	request, timeout := r.build(), wire.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)+r.extraTimeout
 	if store, isStore := request.(*wire.Store); isStore && r.size > MaxUnthrottledSize {
 		store.ResentSize = &s.throttle.loss.resentSize
 	}

@@ -223,7 +223,7 @@ func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
 // done runs in a later callback.
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
-	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentFailureCount: previous.intentFailureCount, settled: map[identity.PeerID]bool{}, canPush: true}
+	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout

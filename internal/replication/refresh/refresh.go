@@ -40,6 +40,8 @@ type Refresher struct {
 	sweep *sweep
 	// failureCount is the sweeps in a row that have left a key without its refresh.
 	failureCount int
+	// history is that of the intents since the last sweep without a failure.
+	history writer.IntentHistory
 	// earliestTime is the uptime before which no sweep starts.
 	earliestTime time.Duration
 	// retention is K at the last call of CheckRetention.
@@ -139,10 +141,10 @@ func (rf *Refresher) refreshKeys(fingerprints []keyfilter.Fingerprint, done func
 func (rf *Refresher) refreshRegion(v *view.View, fingerprints []keyfilter.Fingerprint, done func()) {
 	intent := &writer.Intent{
 		Router: rf.Router, Throttle: rf.throttle, View: v, Fingerprints: fingerprints, Purpose: wire.PurposeRefresh, IsFromHolder: true,
-		IsEnabled: func() bool { return true }, BusyTimeout: rf.Router.Network.RequestTimeout, FailureCount: rf.failureCount,
+		IsEnabled: func() bool { return true }, BusyTimeout: rf.Router.Network.RequestTimeout, History: rf.history,
 	}
 	intent.Start(func() {
-		if !intent.HasAcknowledgement {
+		if rf.history = intent.History; !intent.HasAcknowledgement {
 			rf.Router.Revalidate(rf.Version, fingerprints[0].GetFirstPosition(), func(*view.View, []identity.Endpoint) {})
 		}
 		var entries []keyfilter.Entry
@@ -176,7 +178,7 @@ func (rf *Refresher) finishSweep() {
 			rf.Logger.Warn("cannot refresh the deadlines of some records, because no majority of their replicas acknowledges; they end at those deadlines unless those servers and the coordinators run", "keyspace", rf.Version)
 		}
 	} else {
-		rf.failureCount = 0
+		rf.failureCount, rf.history = 0, writer.IntentHistory{}
 	}
 	rf.earliestTime = rf.Router.Uptime() + min(pause, rf.getSweepInterval()/2)
 	if rf.timer.Schedule(host.Jitter(rf.Router, rf.getSweepInterval())); finished.hasFailed || finished.isRequested {

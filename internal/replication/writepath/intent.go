@@ -10,12 +10,8 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const (
-	// intentKeysPerLoad is the filter entries that cost as much as one written record.
-	intentKeysPerLoad = 8
-	// maxAnonymousLoad is 64 requests. A provider that it refuses repeats its intent with authentication.
-	maxAnonymousLoad = 64 * requestLoad
-)
+// maxAnonymousLoad is 64 requests. A provider that it refuses repeats its intent with authentication.
+const maxAnonymousLoad = 64 * requestLoad
 
 // Intent syncs filter entries for those of the request's keys of which the server is a replica. It needs
 // no listing check, because an entry without a claim only denies readers the filter's proof of absence.
@@ -38,7 +34,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 	case len(request.Fingerprints) >= minBulkEntryCount:
 		offload = h.Budget.OffloadRequest
 	}
-	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/intentKeysPerLoad, maxLoad, send); send == nil {
+	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/wire.IntentKeysPerRecord, maxLoad, send); send == nil {
 		return
 	}
 	snapshot, ownKeys, expiry := h.Member.NewSnapshot(), h.Member.GetKeys(), min(request.Expiry, h.Router.GetMaxDeadline())
@@ -69,6 +65,9 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 			reply.Context = h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyfilter.BitCount))
 			if isCountable {
 				reply.Receipt = h.Member.NewIntentReceipt(snapshot, request.Context.ViewEpoch)
+			}
+			if now := h.Router.Uptime(); request.NeedsGrant && !request.IsAnonymous && !h.Reservations.IsContended(now) {
+				reply.IsGranted = h.Reservations.Reserve(caller.ID, 0, requestLoad+len(request.Fingerprints), 0, now) == 0
 			}
 			send(reply)
 		})
