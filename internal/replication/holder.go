@@ -35,14 +35,14 @@ type Holder struct {
 func NewHolder(config Config) *Holder {
 	h := &Holder{Replica: replica.New(config)}
 	h.Reconciler = reconcile.New(h.Replica)
-	h.Copier = filtercopy.New(h.Replica)
-	h.Recoverer = recovery.New(h.Replica, h.Reconciler, h.Copier)
+	h.Recoverer = recovery.New(h.Replica, h.Reconciler)
+	h.Copier = filtercopy.New(h.Replica, h.Recoverer)
 	h.SetRecovery(h.Recoverer)
 	h.Rebalancer = rebalance.New(h.Replica, h.Reconciler, h.Recoverer)
 	h.ReadHandler, h.WriteHandler = readpath.New(h.Replica, h.Recoverer), writepath.New(h.Replica, h.Rebalancer)
 	h.refresher = refresh.New(h.Replica)
 	h.OnShortDeadline = h.refresher.RequestRefresh
-	h.OnCatchUpStep = h.StartSpread
+	h.OnCatchUpStep, h.OnDeferralUpdate = h.StartSpread, h.ScheduleFilterCopy
 	h.OnFailedWrite = func() { h.ScheduleHandoff(h.Router.Network.ProbeInterval) }
 	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.PushOwnKeys, h.handleRenewal
 	return h
@@ -58,7 +58,6 @@ func (h *Holder) handleViewChange() {
 	h.DeferCopies(v)
 	h.NoteRemovals(v)
 	h.ScheduleChecks()
-	h.ScheduleFilterCopy()
 	h.PostponeHandoff()
 }
 

@@ -29,6 +29,7 @@ var filterMutations = []ruleMutation{
 	{"every restarted filter", "test/sim/recovery", "TestServersThatAllRestartedCoverTheirFiltersOnlyTogether", replacement{filterEvidencePath, "c.selectFullyPulledKeys(past.View, part.Keys, gap.Epoch)", "part.Keys"}},
 	{"the entries of a filter copy", "test/sim/recovery", lostHoldersTest, replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
 	{"the mark of a full filter", "test/sim/recovery", "TestSuccessorsInheritTheMarkOfAFullFilter", replacement{filterPullPath, "filter.MarkFull(reply.FullUntil)", "nil"}},
-	{"the deadlines of a copy", "test/sim/recovery", "TestJoinerMergesTheLatestDeadlineBeforeItCoversRecords", replacement{"internal/replication/recovery/deadlines.go", "result.Err != nil || ", "true || "}},
+	{"the deadlines of a filter copy", "test/sim/recovery", "TestJoinerMergesTheLatestDeadlineOfEachKey", replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
+	{"the filter copy after 3 losses", "test/sim/recovery", "TestFilterCopyWaitsOnlyWhileFewReplicasAreLost", replacement{"internal/replication/recovery/deferral.go", "minLateFilterCount = minLateCount - 1", "minLateFilterCount = 1"}},
 	{"the suspended filter horizon", "test/sim/recovery", "TestFilterGapLastsWhileAMajorityIsCutOff", replacement{"internal/roster/filter_horizon.go", "r.epoch < r.getFilterSuspensionEnd()", "false"}},
 }

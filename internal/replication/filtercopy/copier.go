@@ -1,6 +1,6 @@
 // Package filtercopy gains the coverage of the key filter. It pulls entries and deadlines from
-// other servers until Q of them cover each gap, and answers their pulls. It starts at once, even
-// where the copy of the records is late, and no quota or waiver affects it.
+// other servers until Q of them cover each gap, and answers their pulls. It does not wait for
+// the copy of the records, and no quota or waiver affects it.
 package filtercopy
 
 import (
@@ -21,15 +21,23 @@ import (
 // ended. A writer counts the acknowledgements of one lease, and the second is for requests in flight.
 const intentLeaseCount = 2
 
+// Recovery names the keys that a restart or a short split may soon take from the server again.
+type Recovery interface {
+	GetDeferredFilterKeys() keyspace.Set
+}
+
 // Copier fills the gaps of one keyspace's filter.
 type Copier struct {
 	*replica.Replica
+	recovery Recovery
 	// roundTimer starts pulls, and checkTimer judges those that have ended.
 	roundTimer, checkTimer *host.Timer
 	evidence               evidence
-	// newestGapEpoch is that of the newest gap so far. progressTime is when it appeared, or coverage last grew.
+	// newestGapEpoch and dueKeys are those of the due gaps at the latest ScheduleFilterCopy.
 	newestGapEpoch view.Epoch
-	progressTime   time.Duration
+	dueKeys        keyspace.Set
+	// progressTime is when a gap last became due, or coverage last grew.
+	progressTime time.Duration
 	// runningCounts has the pulls from each server.
 	runningCounts     map[identity.Endpoint]int
 	isFetchingHistory bool
@@ -39,26 +47,39 @@ type Copier struct {
 }
 
 // New returns the copier of local.
-func New(local *replica.Replica) *Copier {
-	c := &Copier{Replica: local, runningCounts: map[identity.Endpoint]int{}}
+func New(local *replica.Replica, recovery Recovery) *Copier {
+	c := &Copier{Replica: local, recovery: recovery, runningCounts: map[identity.Endpoint]int{}}
 	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
 	c.streams.timer = host.NewTimer(c.Router, c.startNextStream)
 	return c
 }
 
-// ScheduleFilterCopy runs after a view change or a grant, which may leave a new gap.
+// listDueGaps returns the gaps outside the deferred keys, newest first.
+func (c *Copier) listDueGaps() []coverage.Gap {
+	gaps := c.Member.ListFilterGaps()
+	for i := range gaps {
+		gaps[i].Keys = gaps[i].Keys.Subtract(c.recovery.GetDeferredFilterKeys())
+	}
+	return slices.DeleteFunc(gaps, func(gap coverage.Gap) bool { return gap.Keys.IsEmpty() })
+}
+
+// ScheduleFilterCopy runs after a view change, a grant or the end of a deferral, which may make a gap due.
 func (c *Copier) ScheduleFilterCopy() {
-	if gaps := c.Member.ListFilterGaps(); len(gaps) > 0 && gaps[0].Epoch > c.newestGapEpoch {
-		c.newestGapEpoch, c.progressTime = gaps[0].Epoch, c.Router.Uptime()
-		// Meanwhile the sources get the view, and a copy of the records may make the same pulls.
-		c.roundTimer.Schedule(host.Jitter(c.Router, c.Router.Network.RenewInterval))
+	previousEpoch, previousKeys := c.newestGapEpoch, c.dueKeys
+	c.dueKeys = keyspace.Set{}
+	for _, gap := range c.listDueGaps() {
+		c.newestGapEpoch, c.dueKeys = max(c.newestGapEpoch, gap.Epoch), c.dueKeys.Union(gap.Keys)
+	}
+	if c.newestGapEpoch > previousEpoch || !c.dueKeys.Subtract(previousKeys).IsEmpty() {
+		c.progressTime = c.Router.Uptime()
+		c.roundTimer.Schedule(c.Router.GetHedgeDelay()) // meanwhile the copy of the records brings the sources the view
 	}
 }
 
-// fillGaps adds the coverage that the pulls so far give, and returns the remaining gaps.
+// fillGaps adds the coverage that the pulls so far give, and returns the remaining due gaps.
 func (c *Copier) fillGaps() []coverage.Gap {
 	for {
-		gaps, hasProgress := c.Member.ListFilterGaps(), false
+		gaps, hasProgress := c.listDueGaps(), false
 		if len(gaps) == 0 {
 			c.evidence = evidence{}
 		}

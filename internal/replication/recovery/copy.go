@@ -193,7 +193,7 @@ func (rv *Recoverer) startSourceCopy(all *copies, s source) {
 		session.ViewDelta = view.NewDelta(&run.history.View, session.View) // which has just listed this server
 	}
 	all.startedCount++
-	rv.startWithDeadlines(session, func(result reconcile.Outcome) {
+	session.Start(func(result reconcile.Outcome) {
 		if !session.IsProbe && result.Source != nil {
 			rv.noteAwaitedPull(all.generation, id, result.ComparedKeys)
 			rv.releasePulledSource(all.generation, session)

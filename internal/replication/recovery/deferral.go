@@ -14,6 +14,8 @@ const (
 	// minLateCount is the fewest covering replicas with which a copy waits for lateShare.
 	// With one less, a reader needs all of them to close the gap, so one crash stalls lookups.
 	minLateCount = keyspace.ReplicaCount - quorum.SpareCount + 1
+	// minLateFilterCount is the fewest with which the copy of the key filter waits for earlyShare. It needs 10.
+	minLateFilterCount = minLateCount - 1
 	// waveSize is more removals from one replica set than churn causes within a delay.
 	waveSize = 3
 	// earlyShare and lateShare are the longest delays of a copy, as shares of RepairInterval.
@@ -26,8 +28,8 @@ const (
 type deferrals struct {
 	timer *host.Timer
 	list  []deferral
-	// keys is the union of list.
-	keys keyspace.Set
+	// keys is the union of list, and filterKeys those of them whose filter waits too.
+	keys, filterKeys keyspace.Set
 	// view is the last one that was noted, and ownKeys this process's keys in it.
 	view    *view.View
 	ownKeys keyspace.Set
@@ -62,7 +64,7 @@ func (rv *Recoverer) DeferCopies(v *view.View) {
 // updateDeferrals ends the delays that are over, and starts their copies.
 func (rv *Recoverer) updateDeferrals() {
 	d, now, gapKeys := &rv.deferrals, rv.Router.Uptime(), rv.Member.GetGapKeys()
-	d.keys = keyspace.Set{}
+	d.keys, d.filterKeys = keyspace.Set{}, keyspace.Set{}
 	for i := range d.list {
 		deferred := &d.list[i]
 		covering := rv.listCoveringKeys(deferred.former, d.view)
@@ -71,6 +73,7 @@ func (rv *Recoverer) updateDeferrals() {
 		deferred.keys = deferred.keys.Intersect(safeKeys)
 		switch {
 		case now < deferred.earlyTime:
+			d.filterKeys = d.filterKeys.Union(deferred.keys.Intersect(keyspace.SelectAtLeast(minLateFilterCount, covering)))
 			d.timer.Schedule(deferred.earlyTime - now)
 		case now < deferred.lateTime:
 			deferred.keys = deferred.keys.Intersect(keyspace.SelectAtLeast(minLateCount, covering))
@@ -82,6 +85,7 @@ func (rv *Recoverer) updateDeferrals() {
 	}
 	d.list = slices.DeleteFunc(d.list, func(deferred deferral) bool { return deferred.keys.IsEmpty() })
 	rv.RevealKeys(rv.getDueKeys())
+	rv.OnDeferralUpdate()
 	rv.catchUp.timer.Schedule(0)
 }
 
@@ -145,6 +149,9 @@ func (rv *Recoverer) GetPendingKeys() keyspace.Set {
 
 // GetDeferredKeys returns the server's keys whose copy waits.
 func (rv *Recoverer) GetDeferredKeys() keyspace.Set { return rv.deferrals.keys }
+
+// GetDeferredFilterKeys returns those of GetDeferredKeys for which the copy of the key filter waits too.
+func (rv *Recoverer) GetDeferredFilterKeys() keyspace.Set { return rv.deferrals.filterKeys }
 
 // GetEarlyDelay returns a time within which a restart or a short split is over.
 func (rv *Recoverer) GetEarlyDelay() time.Duration {

@@ -15,9 +15,10 @@ type Recoverer struct {
 	*replica.Replica
 	// OnCatchUpStep runs after each attempt to fill a gap, and when none is due.
 	OnCatchUpStep func()
+	// OnDeferralUpdate runs after each view change, and when a delay has ended.
+	OnDeferralUpdate func()
 
 	reconciler   *reconcile.Reconciler
-	filter       FilterCopier
 	history      history
 	catchUp      catchUp
 	deferrals    deferrals
@@ -27,9 +28,9 @@ type Recoverer struct {
 	dependencies dependencyUpkeep
 }
 
-// New returns the recoverer of local. The caller must set OnCatchUpStep.
-func New(local *replica.Replica, reconciler *reconcile.Reconciler, filter FilterCopier) *Recoverer {
-	rv := &Recoverer{Replica: local, reconciler: reconciler, filter: filter}
+// New returns the recoverer of local. The caller must set OnCatchUpStep and OnDeferralUpdate.
+func New(local *replica.Replica, reconciler *reconcile.Reconciler) *Recoverer {
+	rv := &Recoverer{Replica: local, reconciler: reconciler}
 	rv.history.timer, rv.history.removalTimer = host.NewTimer(rv.Router, rv.updateHistory), host.NewTimer(rv.Router, rv.refreshRemovals)
 	rv.catchUp.timer = host.NewTimer(rv.Router, rv.startCatchUp)
 	rv.deferrals.timer, rv.deferrals.view = host.NewTimer(rv.Router, rv.updateDeferrals), rv.Member.GetView()

@@ -242,7 +242,7 @@ func (rv *Recoverer) pullForVerification(run *verifierRun, endpoint identity.End
 	}
 	state.runningCounts[endpoint]++
 	rv.verifier.pulls = append(rv.verifier.pulls, pull)
-	rv.startWithDeadlines(pull, func(result reconcile.Outcome) {
+	pull.Start(func(result reconcile.Outcome) {
 		rv.verifier.pulls = slices.DeleteFunc(rv.verifier.pulls, func(other *reconcile.Session) bool { return other == pull })
 		switch {
 		case errors.Is(result.Err, store.ErrQuota):

@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -71,21 +70,19 @@ func TestFiltersOfAGrowingNetworkHaveNoGap(t *testing.T) {
 	waitForFilterCoverage(n, 0, n.GetServers()...)
 }
 
-func TestJoinerMergesTheLatestDeadlineBeforeItCoversRecords(t *testing.T) {
+func TestJoinerMergesTheLatestDeadlineOfEachKey(t *testing.T) {
 	n := newCoveredNetwork(t, 19, simtest.DisableTimedRepair)
 	var entries []keyfilter.Entry
 	for _, content := range n.Store(n.OldClient, 10) {
 		later := keyfilter.Entry{Fingerprint: getFingerprint(content)}.Merge(keyfilter.Entry{Deadline: n.Now().Add(n.Config.GetRetention()).UnixMilli()})
-		mergeFilters(n, n.SelectServers(quorum.MinHolderCount), later)
+		mergeFilters(n, n.SelectServers(n.Config.GetQuorums().GetIntentQuorum(19)), later)
 		entries = append(entries, later)
 	}
 	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
-	if !n.RunUntil(time.Minute, joiner.Peer.GetHolder(simtest.OldVersion).Member.IsCaughtUp) {
-		t.Fatal("the joiner has not caught up")
-	}
+	waitForFilterCoverage(n, n.Config.MembershipLease, joiner)
 	for _, later := range entries {
 		if entry := getFilter(joiner).Get(later.Fingerprint); entry != later {
-			t.Errorf("the joiner has caught up with the filter entry %v, expected %v", entry, later)
+			t.Errorf("the joiner covers its keys with the filter entry %v, expected %v", entry, later)
 		}
 	}
 }
@@ -171,6 +168,32 @@ func TestFilterPullFindsScatteredDifferencesInFewRequests(t *testing.T) {
 	})
 	if t.Logf("the pull took %d requests and %d B", requestCount, size); requestCount > 3 || size > 40_000 {
 		t.Error("expected at most 3 requests and 100 B for each difference")
+	}
+}
+
+func TestFilterCopyWaitsOnlyWhileFewReplicasAreLost(t *testing.T) {
+	n := newCoveredNetwork(t, 21, simtest.UseProductionTimers)
+	content := n.NewContents(1)[0]
+	closest := n.GetClosest(simtest.OldVersion, locate(content))
+	successor := closest[keyspace.ReplicaCount].Peer.GetHolder(simtest.OldVersion)
+	hasGap := func() bool { return successor.Member.GetFilterGapKeys().Contains(locate(content)) }
+	n.Stop(closest[0])
+	if n.Run(30 * time.Second); !hasGap() {
+		t.Error("a successor has copied its filter within 30 s of one stop")
+	}
+	if n.Run(40 * time.Second); hasGap() {
+		t.Error("a successor has a gap in its filter 70 s after one stop")
+	}
+
+	for range 4 {
+		n.AddPeer(config.RoleServer, simtest.OldVersion)
+	}
+	n.Run(3 * n.Config.MembershipLease)
+	closest = n.GetClosest(simtest.OldVersion, locate(content))
+	successor = closest[keyspace.ReplicaCount].Peer.GetHolder(simtest.OldVersion)
+	simtest.Crash(closest[:3]...)
+	if n.Run(2 * n.Config.MembershipLease); hasGap() || !successor.GetDeferredKeys().Contains(locate(content)) {
+		t.Errorf("20 s after 3 crashes the filter has a gap: %t, expected none, and a deferred copy of the records", hasGap())
 	}
 }
 
