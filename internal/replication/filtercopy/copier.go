@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -96,8 +97,8 @@ func (c *Copier) fillGaps() []coverage.Gap {
 	}
 }
 
-// startRound pulls from each present or former replica that does not count for a gap yet.
-// The rounds of a gap that lasts are ever further apart.
+// startRound pulls from the present and former replicas that do not count for a gap yet: at first from
+// as few as may suffice, and then from all. The rounds of a gap that lasts are ever further apart.
 func (c *Copier) startRound() {
 	gaps := c.fillGaps()
 	if len(gaps) == 0 {
@@ -109,27 +110,23 @@ func (c *Copier) startRound() {
 		return
 	}
 	var sources []replica.Neighbor
+	isEarly := c.Router.Uptime()-c.progressTime < 2*network.RenewInterval
 	for _, gap := range gaps {
 		if wait := c.getRestartWait(); wait > 0 && gap.Epoch >= c.Member.GetView().Epoch {
 			c.roundTimer.Schedule(wait)
 			continue
 		}
-		for _, source := range c.listSources(gap) {
-			source.Keys = source.Keys.Subtract(c.evidence.getCoveredKeys(source.Endpoint.ID, gap.Epoch))
-			if index := slices.IndexFunc(sources, func(other replica.Neighbor) bool { return other.Endpoint.ID == source.Endpoint.ID }); index >= 0 {
-				sources[index].Keys = sources[index].Keys.Union(source.Keys)
-			} else if !source.Keys.IsEmpty() {
-				sources = append(sources, source)
-			}
+		listed := c.listSources(gap)
+		if isEarly {
+			listed = c.selectFewSources(gap, listed)
 		}
+		sources = mergeSources(sources, listed)
 	}
-	if len(c.evidence.sources) > 0 || len(sources) < keyspace.ReplicaCount/2 { // else the present replicas may suffice
+	if len(c.evidence.sources) > 0 || len(sources) < quorum.FilterSourceQuorum { // else the present replicas may suffice
 		c.fetchHistory()
 	}
 	for _, source := range sources {
-		if c.runningCounts[source.Endpoint] == 0 {
-			c.PullFilter(source.Endpoint, source.Keys, func(error) {})
-		}
+		c.PullFilter(source.Endpoint, source.Keys, func(error) {})
 	}
 }
 
@@ -138,15 +135,6 @@ func (c *Copier) startRound() {
 func (c *Copier) getRestartWait() time.Duration {
 	_, floorTime := c.Member.GetFilterFloor()
 	return floorTime + intentLeaseCount*c.Router.Network.MembershipLease - c.Router.Uptime()
-}
-
-// listSources returns the present replicas of the keys of gap, and then those of its epoch as far as they are known.
-func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
-	sources := c.ListReplicas(c.Member.GetView(), gap.Keys)
-	for _, past := range c.evidence.listViews(gap) {
-		sources = append(sources, c.ListReplicas(past.View, gap.Keys)...)
-	}
-	return sources
 }
 
 // fetchHistory asks a coordinator for the views in which the gaps end, one at a time.

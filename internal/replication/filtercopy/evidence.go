@@ -31,6 +31,7 @@ type source struct {
 	floor view.Epoch
 	// pulled is the epochs of which every entry on that disk is durable here, and covered is those that it covers.
 	pulled, covered coverage.Map
+	pullCount       int
 }
 
 // evidence is what the copier has learned since it last had no gap.
@@ -46,6 +47,13 @@ func (e *evidence) findSource(id identity.PeerID) *source {
 	return nil
 }
 
+func (e *evidence) countPulls(id identity.PeerID) int {
+	if s := e.findSource(id); s != nil {
+		return s.pullCount
+	}
+	return 0
+}
+
 // addPull records a pull that has the entries of pulled from the server id, which has reported state.
 func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled coverage.Map) {
 	s := e.findSource(id)
@@ -57,7 +65,7 @@ func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled covera
 	if s.incarnation != state.Incarnation || !keyspace.NewOverlay(reconcile.MaxCombinedNodeCount).TryAdd(reconcile.ListCellKeys(slices.Concat(s.covered, state.Coverage))...) {
 		*s = source{id: id, incarnation: state.Incarnation}
 	}
-	s.floor, s.pulled = max(s.floor, state.Floor), s.pulled.Merge(pulled)
+	s.floor, s.pulled, s.pullCount = max(s.floor, state.Floor), s.pulled.Merge(pulled), s.pullCount+1
 	for _, cell := range pulled {
 		s.covered = s.covered.Merge(state.Coverage.Restrict(cell.Keys).Truncate(cell.Keys, cell.Epochs[0].Last+1))
 	}
