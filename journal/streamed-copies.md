@@ -43,5 +43,6 @@ Symbols are not cryptographic, so a source must not know the salt under which it
 - **The records would dominate.** With four days of keys, a key filter has three times as many entries, and a digest took 14 ns for each. Twenty restarted servers on 3 cores never became ready: each ran 19 filter digests at once, the pulls timed out, and each failure repeated the comparison of records. Digests of the raw words take 4 ns.
 - **A scan of records would be cheap with the index.** It took 6 µs an entry with 50,000 leases, against 0.8 µs with 10, because it decoded each lease. A stream now reads the lease's digest and first serial from the index.
 - **One kind of index scan would do.** It took 35 to 45 ns an entry on a loaded machine, and one that reads each lease's row once takes 14 to 16.
+- **Mispredicted branches made that scan slow.** A version without them took 8.1 to 8.6 ms for 665,000 entries against 7.4 to 9.4, in two runs each, and was dropped.
 - **The collector would not matter for a heap without pointers.** Pages in flight and the dictionary have many, and a server collected after every 12 MB. That was 40% of the joiner's CPU time.
 - **The first full-size run measured the copy.** Its deadlines were due, so all sources refreshed every key meanwhile.

@@ -66,7 +66,10 @@ func newProductionHistory(network identity.NetworkID, retention time.Duration, e
 		hash := sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		multihash := append([]byte{0x12, 0x20}, hash[:]...)
 		claim := record.NewClaim(network, keys[provider], leases[provider].Serials[0].First+uint64(index)*serialStride, multihash)
-		deadline := now.Add(retention - time.Duration(index%refreshHourCount)*time.Hour - rand.N(time.Hour)).UnixMilli()
+		deadline := now.Add(retention - rand.N(time.Hour)).UnixMilli()
+		if index < earlierCount {
+			deadline -= int64(index%refreshHourCount) * time.Hour.Milliseconds()
+		}
 		h.present[index], h.hourEarlier[index] = announcedClaim{multihash, claim, leases[provider], deadline}, announcedClaim{multihash, claim, earlierLeases[provider], deadline}
 		if index%refreshHourCount == 0 {
 			h.hourEarlier[index].deadline -= (refreshHourCount * time.Hour).Milliseconds()
