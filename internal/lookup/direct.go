@@ -244,8 +244,9 @@ func (s *directSearch) retry(attempt int) {
 	s.retrySources()
 	s.askFilters(true)
 	s.pollView()
-	// The cached view may be stale, or a record may be on servers that are not members.
-	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)
+	// The cached view may be stale, or a record may be on servers that are not members. But while
+	// no server at all replies, a walk would only add to what delays them.
+	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt && (s.view == nil || s.router.HasReplySince(s.lookup.startTime)))
 	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden() && !s.lookup.isLinkSlow()
 	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
 		s.hasWidened = isWidening || s.hasWidened

@@ -77,6 +77,9 @@ func (r *Router) IsSilent() bool {
 	return r.silence.hasStarted && r.Uptime()-r.silence.startTime > min(silenceHedgeCount*r.GetHedgeDelay(), r.Network.RequestTimeout/3)
 }
 
+// HasReplySince reports whether some server has answered a query after the uptime startTime.
+func (r *Router) HasReplySince(startTime time.Duration) bool { return r.replyTime > startTime }
+
 // ProbeIfSilent makes a silent peer test other servers, at the pace of its queries.
 func (r *Router) ProbeIfSilent() { r.silence.timer.Schedule(0) }
 
