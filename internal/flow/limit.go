@@ -49,6 +49,7 @@ func (l *Limiter) addSample(queueDelay time.Duration, threshold Threshold, weigh
 	l.detectSharedOverload(elapsed, now)
 	l.updatePathProbe(queueDelay, now)
 	l.adaptLimit(queueDelay, weight)
+	l.repeats.addReply(l.queueDelay)
 }
 
 // getTargetDelay is below the delay at which servers refuse reads, once most are saturated.

@@ -12,6 +12,8 @@ const (
 	minExcessLength = 4
 	// excessDelay is a queue that no caller's limit aims for, so some of them cannot go lower.
 	excessDelay = 2 * LateDelay
+	// previewFactor times the limit is that of previews.
+	previewFactor = 2
 	// maxOverloadedWait is how long an operation waits during an overload.
 	maxOverloadedWait = 100 * time.Millisecond
 	// overloadMemory is how long an overload lasts after the arrival of the last refused operation.
@@ -33,8 +35,11 @@ type Limiter struct {
 	RoundTrip time.Duration
 	feedback
 
-	window Window
-	probe  pathProbe
+	window  Window
+	repeats repeatWindow
+	// previews has the first steps of waiting operations.
+	previews Window
+	probe    pathProbe
 	// limit is 0 until the first operation. From calmTime on, a prompt reply raises it to calmLimit.
 	limit                 float64
 	calmTime, overloadEnd time.Duration
@@ -42,8 +47,8 @@ type Limiter struct {
 	busyTime time.Duration
 	// waiters has a *waiter for each waiting task of window.
 	waiters list.List
-	// backlogCount is the operations that have arrived, less those that have run. Canceled
-	// waiters stay in it until the queue is empty. peakCount is its maximum since then.
+	// backlogCount is the operations that have arrived, less those that have run. Those that
+	// give up after OverloadDelay stay in it until the queue is empty. peakCount is its maximum since then.
 	backlogCount, peakCount int
 	// queueingTime is a clock that runs only while replies arrive and have met queues.
 	queueingTime time.Duration
@@ -72,7 +77,10 @@ func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func
 	added := &waiter{arrivalTime: now, queueingTime: l.queueingTime}
 	element := l.waiters.PushBack(added)
 	cancel = func() {
-		l.waiters.Remove(element)
+		count := l.waiters.Len()
+		if l.waiters.Remove(element); l.waiters.Len() < count && l.Clock()-now < OverloadDelay {
+			l.backlogCount--
+		}
 		cancelTask()
 	}
 	if refuse != nil {
@@ -97,6 +105,16 @@ func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func
 		})
 	})
 	return cancel
+}
+
+// SubmitPreview runs start for the first step of a waiting operation, which is a small part of its
+// work and may be all that its caller needs. A caller that is overloaded, or one of many, runs none.
+func (l *Limiter) SubmitPreview(start func(release func())) (cancel func()) {
+	if l.IsOverloaded() || l.limit < smallLimit {
+		return func() {}
+	}
+	l.previews.SetLimit(previewFactor * int(l.limit))
+	return l.previews.Submit(1, start)
 }
 
 // getOldestWaiter needs HasWaiters.

@@ -28,7 +28,8 @@ type server struct {
 	isWaiting, wasRead bool
 	hopCount           int
 	// received is the context of its last reply to a read, or nil.
-	received *wire.Context
+	received    *wire.Context
+	receiveTime time.Duration
 	// sourceRound is that in which it has been asked as a source, or zero.
 	sourceRound     sourceRound
 	minPrefixLength int
@@ -231,7 +232,9 @@ func (s *directSearch) retry(attempt int) {
 		return
 	}
 	s.updateView()
-	s.advance()
+	if s.advance(); s.lookup.awaitsRepeat {
+		return
+	}
 	// A keyspace that cannot prove absence has nothing more to give once it has replied.
 	if !s.canProve() && (s.getProof() == proof.Adequate || attempt < wideAttempt && s.hasReplicaReply()) {
 		return
@@ -242,7 +245,7 @@ func (s *directSearch) retry(attempt int) {
 		s.askReplicas(true)
 	}
 	s.retrySources()
-	s.askFilters(true)
+	s.askFilters(attempt >= wideAttempt) // at the first retry, the slowest replies are mostly about to arrive
 	s.pollView()
 	// The cached view may be stale, or a record may be on servers that are not members. But while
 	// no server at all replies, a walk would only add to what delays them.

@@ -40,6 +40,12 @@ type overload struct {
 	priority flow.Priority
 	// cancelWait ends the wait for the limiter, and release frees the slot that follows.
 	cancelWait, release func()
+	// cancelPreview and releasePreview do the same for the preview, and may be nil.
+	cancelPreview, releasePreview func()
+	// slotServedCount is servedCount when the lookup got its last slot.
+	slotServedCount int
+	// awaitsRepeat means that it waits for a slot in order to ask all replicas again.
+	awaitsRepeat bool
 	// budget bounds the retries of this lookup, as the router's does those of all.
 	// The debt of a walk is apart, since it would stop every repeated read.
 	budget, walkBudget flow.Budget
@@ -76,7 +82,9 @@ func (l *lookup) start() (cancel func()) {
 	if l.hasLongTimeout = l.options.isTimeoutLong(); l.hasLongTimeout {
 		refuse = nil
 	}
-	l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse)
+	if l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse); !l.isAdmitted && !l.isBridged {
+		l.cancelPreview = l.Router.Limiter.SubmitPreview(l.startPreview)
+	}
 	return l.stop
 }
 
@@ -85,11 +93,30 @@ func (l *lookup) getStartDeadline() time.Duration {
 	return l.options.Timeout - min(l.options.Timeout/2, minRunTime)
 }
 
+// startPreview reads the nearest replicas while the lookup waits to ask the others, so
+// that its first provider does not wait for the proofs of other lookups.
+func (l *lookup) startPreview(release func()) {
+	l.releasePreview = release
+	l.startSearches()
+}
+
+func (l *lookup) endPreview() {
+	for _, end := range [...]func(){l.cancelPreview, l.releasePreview} {
+		if end != nil {
+			end()
+		}
+	}
+}
+
 func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
 	l.fansOut = l.shouldFanOut()
+	if l.endPreview(); l.answerTime != 0 {
+		l.answerTime = now
+	}
+	l.advanceSearches()
 	l.timer.Stop()
 	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
 	l.startSearches()
@@ -112,10 +139,31 @@ func (l *lookup) releaseSlot() {
 
 // releaseIfWaiting runs when replies are overdue. They are in no queue if a later query has had a prompt one.
 func (l *lookup) releaseIfWaiting() {
-	if l.servedCount >= releaseCount || l.Router.HasPromptReplySince(l.startTime) || l.getAge() >= l.Router.Network.RequestTimeout {
+	if l.servedCount-l.slotServedCount >= releaseCount || l.Router.HasPromptReplySince(l.startTime) || l.getAge() >= l.Router.Network.RequestTimeout {
 		l.releaseSlot()
 	} else if l.Router.Limiter.HasWaiters() {
 		l.Router.ProbeIfSilent()
+	}
+}
+
+// acquireSlot reports whether the lookup may ask all replicas now. A slow one first needs
+// a slot again, and its searches advance once it has that.
+func (l *lookup) acquireSlot() bool {
+	if l.release == nil && !l.awaitsRepeat && l.attempt >= wideAttempt {
+		l.awaitsRepeat = true
+		l.cancelWait = l.Router.Limiter.SubmitRepeat(func(release func()) {
+			l.awaitsRepeat, l.release, l.slotServedCount = false, release, l.servedCount
+			l.advanceSearches()
+		})
+	}
+	return l.isAdmitted && !l.awaitsRepeat
+}
+
+func (l *lookup) advanceSearches() {
+	for _, s := range l.searches {
+		if direct, isDirect := s.(*directSearch); isDirect {
+			direct.timer.Schedule(0)
+		}
 	}
 }
 
@@ -135,7 +183,8 @@ func (l *lookup) getPriority() flow.Priority {
 
 // recordService notes a read by a server of the key's region.
 func (l *lookup) recordService(reply *routing.Reply) {
-	if l.servedCount++; l.servedCount == releaseCount && !l.Router.Limiter.IsOverloaded() {
+	l.endPreview()
+	if l.servedCount++; l.servedCount-l.slotServedCount == releaseCount && !l.Router.Limiter.IsOverloaded() {
 		l.releaseSlot()
 	}
 	if l.resumeTime, l.hasThreshold = 0, l.hasThreshold || reply.Threshold > 0; !reply.Authoritative.IsEmpty() {

@@ -102,7 +102,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		state.received, state.needsPages = nil, true
 		return
 	}
-	state.received, state.isLeased = &reply.Context, reply.IsLeased
+	state.received, state.receiveTime, state.isLeased = &reply.Context, s.router.Uptime(), reply.IsLeased
 	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
 	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: getReadPrefixLength(reply), Page: page}
 	if previous != nil {

@@ -101,3 +101,21 @@ func TestSlowAbsenceProofsDelayNoFirstProvider(t *testing.T) {
 		})
 	}
 }
+
+// The servers are 80 ms late, so the limit falls below what the absent lookups need.
+func TestWaitingLookupGetsItsFirstProvider(t *testing.T) {
+	const delay = 80 * time.Millisecond
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLeases)
+	s := newLookupStream(n)
+	s.run(time.Second, 0)
+	content, limiter := s.contents[0], &n.OldClient.Peer.Router.Limiter
+	saturateServers(n, delay)
+	for _, absent := range n.NewContents(600) {
+		n.OldClient.Peer.Find(absent, lookup.Options{}, func(lookup.Result) {})
+	}
+	n.Run(4 * delay)
+	startTime := n.Elapsed()
+	if result := findWithOptions(n, n.OldClient, content, lookup.Options{Limit: 1}); result.Outcome != lookup.Found || n.Elapsed()-startTime > 3*delay || !limiter.HasWaiters() {
+		t.Errorf("got %s after %v, and HasWaiters is %t, expected found within %v while others wait", result.Outcome, n.Elapsed()-startTime, limiter.HasWaiters(), 3*delay)
+	}
+}
