@@ -32,6 +32,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [The packages of a holder](holder-packages.md)
 - [The stores](store.md)
 - [Layout and memory of the record store](store-layout.md)
+- [The index in memory, and cheaper writes](entry-index.md)
 - [Detecting lost durable writes](lost-writes.md)
 - [The cost of a server's answers, upkeep and memory](server-cost.md)
 - [Reconciliation whose cost follows the difference](reconciliation.md)

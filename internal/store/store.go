@@ -84,7 +84,7 @@ type Records interface {
 	// ReadPages visits, for each position under prefix that has entries, a page of
 	// up to pageSize live records, at most record.MaxPageSize. Up to
 	// record.MaxPageWithdrawalCount withdrawn ones follow them, without an Entry.
-	// A page may be empty, and is valid only during its visit.
+	// A page may be empty, and is valid only during its visit. Its leases may be those of record.DecodePackedLease.
 	//
 	// If after is nil and the records do not fit, the page has those with the highest
 	// Lease.GetRank, and the rest follow from after = &ClaimID{}. Otherwise it has the claims

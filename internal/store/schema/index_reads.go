@@ -133,7 +133,7 @@ type rowVisitor func(entry *store.IndexEntry, id *entryID, value entryValue) (is
 func findEntryRows(reader kv.Reader, entries []store.IndexEntry, visit rowVisitor) (isContinued bool) {
 	for run := range splitRuns(entries, func(a, b *store.IndexEntry) bool { return a.Offset == b.Offset }) {
 		start := entryTable.newKey(encodeKeyPart(run[0].Offset))
-		upper := append(start, bytes.Repeat([]byte{0xff}, entryKeySize)...)
+		upper := slices.Concat(start, maxKeySuffix, maxKeySuffix)
 		for lower := start; lower != nil; {
 			if lower, isContinued = findRowsUntilSeek(reader, lower, upper, run, visit); !isContinued {
 				return false

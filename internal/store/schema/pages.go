@@ -33,7 +33,7 @@ type pageReader struct {
 	visit       func(page []record.Record, hasMore bool) bool
 }
 
-// ReadPages implements store.Records. Its fragmented leases are those of record.DecodePackedLease.
+// ReadPages implements store.Records.
 func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error {
 	p := pageReader{rankings: &r.rankings, changeCount: r.rankings.getChangeCount(), after: after, pageSize: pageSize, cutoff: cutoff, visit: visit}
 	p.pageBuffer, _ = pageBuffers.Get().(*pageBuffer)

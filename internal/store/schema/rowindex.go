@@ -15,10 +15,9 @@ import (
 const (
 	// maxPlainRangeCount bounds the serial ranges that a read decodes for a row without an index.
 	maxPlainRangeCount = 8
-	// A descriptor has a lease's expiry, its digest, and the end of its encoding in indexedRow.encodings.
-	descriptorDigestOffset = 8
-	descriptorEndOffset    = descriptorDigestOffset + len(digest{})
-	descriptorSize         = descriptorEndOffset + 4
+	// A descriptor has a lease's digest, and the end of its encoding in indexedRow.encodings.
+	descriptorEndOffset = len(digest{})
+	descriptorSize      = descriptorEndOffset + 4
 )
 
 // indexedRow is the encoding of a fragmented leaseRow, which reads search without decoding
@@ -75,7 +74,7 @@ func encodeLeaseRow(row *leaseRow) []byte {
 		if numbers[lease.digest] = uint64(index) + 1; !row.isShared(lease) {
 			encodings = codec.Append(encodings, &lease.Lease)
 		}
-		descriptors = append(binary.LittleEndian.AppendUint64(descriptors, uint64(lease.Expiry)), lease.digest[:]...)
+		descriptors = append(descriptors, lease.digest[:]...)
 		descriptors = binary.LittleEndian.AppendUint32(descriptors, uint32(len(encodings)))
 	}
 	offsetWidth, indexWidth := getByteWidth(row.Last-row.First), getByteWidth(uint64(len(row.leases)))
@@ -136,12 +135,8 @@ func (row *indexedRow) getKey() []byte {
 
 func (row *indexedRow) getLeaseCount() int { return len(row.descriptors) / descriptorSize }
 
-func (row *indexedRow) getExpiry(index int) int64 {
-	return int64(binary.LittleEndian.Uint64(row.descriptors[index*descriptorSize:]))
-}
-
 func (row *indexedRow) getDigest(index int) digest {
-	return digest(row.descriptors[index*descriptorSize+descriptorDigestOffset:])
+	return digest(row.descriptors[index*descriptorSize:])
 }
 
 // getEncodingBounds returns where a lease lies in encodings. They are equal for a shared lease.

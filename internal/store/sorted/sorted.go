@@ -142,11 +142,12 @@ func (m *Map[V]) Insert(c Cursor[V], key uint64, value V) {
 	if c.index == 0 && c.chunkIndex > 0 {
 		c.chunkIndex, c.index = c.chunkIndex-1, len(m.chunks[c.chunkIndex-1].keys)
 	}
-	if len(m.chunks) == 0 {
+	switch {
+	case len(m.chunks) == 0:
 		m.chunks, m.lastKeys = make([]chunk[V], 1), make([]uint64, 1)
-	} else if c.chunkIndex == len(m.chunks)-1 && c.index == len(m.chunks[c.chunkIndex].keys) && c.index >= loadedChunkLength {
+	case c.chunkIndex == len(m.chunks)-1 && c.index == len(m.chunks[c.chunkIndex].keys) && c.index >= loadedChunkLength:
 		c = m.appendChunk()
-	} else if len(m.chunks[c.chunkIndex].keys) == maxChunkLength {
+	case len(m.chunks[c.chunkIndex].keys) == maxChunkLength:
 		c = m.splitChunk(c)
 	}
 	part := &m.chunks[c.chunkIndex]
