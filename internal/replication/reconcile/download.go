@@ -14,6 +14,9 @@ const (
 	maxDownloadLoad = 4 * maxRoundLoad
 	// maxPriorityRoundCount bounds the rounds that go first, so that a long session starves no other.
 	maxPriorityRoundCount = 16
+	// streamTurnCount is the request timeouts for which a fast stream keeps its turn while only other large pulls wait.
+	// Each new turn costs both ends several scans of all keys, and most waiters then find nothing left.
+	streamTurnCount = 8
 	// comparisonsPerLoad is the compared records that count as one missing record.
 	comparisonsPerLoad = 200
 )
@@ -25,6 +28,8 @@ type downloads struct {
 	locks  rangeLocks
 	// pageLimits applies to pushes too.
 	pageLimits pageLimits
+	// urgentWaiterCount is the waiting sessions that have priority or few records to pull.
+	urgentWaiterCount int
 }
 
 // downloadTicket is a session's share of the window. The zero value is none.
@@ -47,7 +52,13 @@ func (s *Session) acquireDownload(load int) bool {
 	if s.HasPriority && s.RoundCount <= maxPriorityRoundCount {
 		submit = s.downloads.window.SubmitFirst
 	}
+	urgentCount := 0
+	if s.HasPriority || load != maxRoundLoad {
+		urgentCount = 1
+	}
+	s.downloads.urgentWaiterCount += urgentCount
 	submit(load, func(release func()) {
+		s.downloads.urgentWaiterCount -= urgentCount
 		if isWaiting && load == maxDownloadLoad && !s.canBeExclusive() {
 			s.lastLoad = 0
 			release()
@@ -72,10 +83,19 @@ func (s *Session) canBeExclusive() bool {
 // plan. After a request timeout, a session gives way to the waiters.
 func (s *Session) renewDownload() bool {
 	load := min(max(s.lastLoad, s.ticket.load), maxRoundLoad)
-	if s.Router.Uptime() >= s.ticket.deadline && s.downloads.window.GetWaitingCount() > 0 {
+	deadline := s.ticket.deadline
+	if s.downloads.urgentWaiterCount == 0 && s.isStreamingFast() {
+		deadline += (streamTurnCount - 1) * s.Router.Network.RequestTimeout
+	}
+	if s.Router.Uptime() >= deadline && s.downloads.window.GetWaitingCount() > 0 {
 		s.releaseDownload()
 	}
 	return s.acquireDownload(load)
+}
+
+// isStreamingFast reports whether the next range is streamed, from a server whose pages have grown.
+func (s *Session) isStreamingFast() bool {
+	return s.pending[0].isStreamed && s.downloads.pageLimits.getPageSize(s.Server.ID, true) > initialPageLimit
 }
 
 func (s *Session) releaseDownload() {

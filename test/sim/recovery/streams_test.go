@@ -179,6 +179,10 @@ func TestSourceThatForgesItsStreamDisplacesNoRecord(t *testing.T) {
 	preferSource(n, servers, servers[0])
 	forgedCount := 0
 	servers[0].Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		if pull, isReconcile := request.(*wire.Reconcile); isReconcile && pull.NeedsRecords && !pull.NeedsSource {
+			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded")) // a repair would bring the records too
+			return
+		}
 		servers[0].Peer.HandleRequest(caller, request, func(message wire.Message) {
 			if reply, isReply := message.(*wire.ReconcileReply); isReply && reply.References != nil {
 				for i := 0; i < len(reply.Batch.Entries); i += 50 {
