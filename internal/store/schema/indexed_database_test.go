@@ -153,3 +153,37 @@ func TestEntryIsInTheIndexWhenAnyOfItsConcurrentPutsReturns(t *testing.T) {
 	}
 	requireIndexOfRows(t, records)
 }
+
+// pausingDatabase calls afterUpdate once, between an update and its return.
+type pausingDatabase struct {
+	kv.Database
+	afterUpdate func()
+}
+
+func (d *pausingDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
+	err := d.Database.Update(write)
+	if afterUpdate := d.afterUpdate; afterUpdate != nil {
+		d.afterUpdate = nil
+		afterUpdate()
+	}
+	return err
+}
+
+func TestNewEntryGetsAWithdrawalThatIsStillPendingInTheIndex(t *testing.T) {
+	database, provider := &pausingDatabase{Database: kv.NewMemory()}, storetest.NewPeerID(0)
+	records, err := OpenRecords(database, store.Quota{})
+	storetest.RequireNoError(t, err)
+	put := func(added []record.Record, leases ...*record.Lease) {
+		_, err := records.Put(store.RepairWriter, added, leases)
+		storetest.RequireNoError(t, err)
+	}
+	added, withdrawal := storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 1, 2, 10)), storetest.NewLease(provider, 2, 2, 20)
+	withdrawal.IsWithdrawal = true
+	put(added[:1])
+	database.afterUpdate = func() { put(added[1:]) }
+	put(nil, withdrawal)
+	requireIndexOfRows(t, records)
+	if claims := records.ListDoubtfulClaims(added); len(claims) != 1 || claims[0].Serial != 2 {
+		t.Errorf("the doubtful claims are %v, expected that of serial 2", claims)
+	}
+}
