@@ -1,6 +1,6 @@
 # Bug 300: the first probes of an overloaded cold start time out
 
-State: not reached
+State: fixed
 
 **Found by** `TestOverloadedColdStartIsOnlySlower`, once the [simulator charged handshakes](simulated-handshakes.md).
 
@@ -8,6 +8,10 @@ State: not reached
 
 **Cause.** A starting peer probes 8 seeds at once, before any reply can tell its pacer of the overload. Each probe crosses the saturated queues twice within one request timeout, and its initiation is retransmitted meanwhile.
 
-**Not tried.** Fewer probes until the first reply. That would delay a calm start's choice of a near server, so it needs a measurement of cold clients.
+**Fix.** Until its first reply, a client probes 2 of a coordinator's seeds. It then asks for more if that server is far and not late, as before. A client whose lookup is waiting [probes more at once](prekeys.md#cold-clients). With seeds 1 to 3, probes that timed out fell from 4,587, 4,917 and 5,016 to 157, 159 and 141, and all peers were ready after 99, 102 and 97 s instead of 109, 115 and 110 s.
 
-**Test.** That assertion is expected to fail. The test still requires readiness within 2 minutes, and the same limit for walks and heartbeats.
+**What did not help.** Counting the handshake in the lateness of a reply, and never following prekey sessions with a handshake, each changed those times by under 3 s.
+
+**Test.** `TestOverloadedColdStartIsOnlySlower`.
+
+**Cost.** A calm client without a waiting lookup may find its first near server later. In two simulated runs of 2,000 lookups, the latency of clients' first provider did not change, and an absent lookup made 0.7 more requests, of 26.

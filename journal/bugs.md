@@ -303,7 +303,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [297](bug-297-leave-retries-without-a-backoff.md) | a refused leave repeated its requests without a backoff | fixed |
 | [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |
 | [299](bug-299-fragmented-leases-slow-reads.md) | withdrawals of scattered ids slowed every lookup and stalled repair | fixed |
-| [300](bug-300-probes-time-out-in-a-cold-start.md) | the first probes of an overloaded cold start time out | not reached |
+| [300](bug-300-probes-time-out-in-a-cold-start.md) | the first probes of an overloaded cold start time out | fixed |
 | [301](bug-301-connector-withdraws-returned-blocks.md) | the connector withdrew blocks that Kubo had again | fixed |
 | [302](bug-302-status-shows-an-unenforced-policy.md) | the status names v1 as required before providers write it | fixed |
 | [303](bug-303-saturated-waves-got-worse.md) | upgrade waves on saturated cores fail worse than at `9970e67` | fixed |

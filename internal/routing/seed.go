@@ -43,8 +43,10 @@ func (r *Router) seed(s *space, count int, onNoCoordinator func()) {
 	}
 	isStartingClient := !r.isServer() && !s.refresh.hasJoined
 	r.requestSeeds(&wire.GetSeeds{Keyspace: s.version}, func(seeds []identity.Endpoint, err error) {
-		// A client needs one near source of referrals, and each probe costs a key agreement.
-		if isStartingClient && s.table.getLiveCount() > 0 && !r.needsNearServer() {
+		// A client needs one near source of referrals, and each probe costs a handshake. Only a
+		// reply shows that the servers are not overloaded, which a waiting lookup cannot await.
+		awaitsFirstReply := r.replyTime == 0 && !r.hasRacedCoordinators
+		if isStartingClient && (awaitsFirstReply || s.table.getLiveCount() > 0 && !r.needsNearServer()) {
 			count = min(count, routineSeedCount)
 		}
 		if r.offerSample(seeds, s.version, count); err != nil {
@@ -57,7 +59,7 @@ func (r *Router) seed(s *space, count int, onNoCoordinator func()) {
 // and probes them until one replies. It is for a lookup that waits: the two round trips
 // to one random coordinator would be most of its time.
 func (r *Router) ExpediteJoin() {
-	if r.HasJoined() || r.hasRacedCoordinators || len(r.Network.Bootstrap)+len(r.config.SavedContacts)+len(r.probing) > 0 {
+	if r.HasJoined() || r.hasRacedCoordinators || len(r.Network.Bootstrap)+len(r.config.SavedContacts) > 0 {
 		return
 	}
 	r.hasRacedCoordinators = true
