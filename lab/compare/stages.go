@@ -1,11 +1,13 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -119,6 +121,9 @@ func (d *driver) runStage(ctx context.Context, stage scenario.Stage, members []r
 	return awaitFigures(ctx, func() (Figures, error) { return actions[stage.Action](ctx, stage) })
 }
 
+// stageErrorTimeout is how long a stage may take to report the end of its context.
+const stageErrorTimeout = time.Second
+
 // awaitFigures returns when ctx ends even if run waits for a worker, which the end of the fleet then releases.
 func awaitFigures(ctx context.Context, run func() (Figures, error)) (Figures, error) {
 	var figures Figures
@@ -132,6 +137,11 @@ func awaitFigures(ctx context.Context, run func() (Figures, error)) (Figures, er
 	case err := <-done:
 		return figures, err
 	case <-ctx.Done():
+	}
+	select {
+	case err := <-done: // it names what the stage was waiting for
+		return nil, cmp.Or(err, ctx.Err())
+	case <-time.After(stageErrorTimeout):
 		return nil, ctx.Err()
 	}
 }
