@@ -176,7 +176,11 @@ func (p *pull) sendNextRound() {
 	ranges, local := p.pending[:count], p.local
 	p.pending = p.pending[count:]
 	var r round
-	p.Budget.Offload(func() { r = newRound(&local, ranges) }, func() { p.send(r) })
+	offload := p.Budget.Offload
+	if p.roundCount == 1 {
+		offload = p.Budget.OffloadFirst
+	}
+	offload(func() { r = newRound(&local, ranges) }, func() { p.send(r) })
 }
 
 func (p *pull) send(r round) {

@@ -4,7 +4,6 @@
 package reconcile
 
 import (
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -28,12 +27,10 @@ type Recovery interface {
 // Reconciler has what the sessions of one store share, and answers those of other servers.
 type Reconciler struct {
 	*replica.Replica
-	recovery  Recovery
-	downloads downloads
-	planner   planner
-	traffic   Traffic
-	// scans is for the sessions that this server starts.
-	scans       flow.Window
+	recovery    Recovery
+	downloads   downloads
+	planner     planner
+	traffic     Traffic
 	streams     streams
 	streamTimer *host.Timer
 	// reconcileLoad is the requests of other servers that wait for the store.

@@ -226,15 +226,8 @@ func (rc *Reconciler) CountRecords(keys keyspace.Set, done func(count int, err e
 	}, func(err error) { done(digest.Entries.Count, err) })
 }
 
-// queueScan offloads work, which scans the index, after all earlier such work. A catch-up starts
-// 20 to 40 sessions at once, whose scans would take all offload workers. Those belong to
-// the callback that started the session, which may be the handler of a read or a write.
+// queueScan offloads work, which scans the index, as a step of the budget.
 func (rc *Reconciler) queueScan(work func() error, done func(error)) {
-	rc.scans.Submit(1, func(release func()) {
-		var err error
-		rc.Budget.Offload(func() { err = work() }, func() {
-			release()
-			done(err)
-		})
-	})
+	var err error
+	rc.Budget.Offload(func() { err = work() }, func() { done(err) })
 }

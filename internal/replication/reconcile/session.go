@@ -155,14 +155,15 @@ func (s *Session) Start(done func(Outcome)) {
 	s.done, s.Outcome.IsAcknowledged, s.StartTime = done, true, s.Router.Uptime()
 	s.bounds, s.salt = record.NewPrefixRange(s.Local.Keys.GetEnclosingPrefix()), s.Router.Random().Uint64()
 	first := s.newRound()
-	s.queueScan(func() error {
+	var err error
+	s.Budget.OffloadFirst(func() {
 		if s.IsProbe && !s.IsSkippedIfEmpty {
-			return nil
+			return
 		}
-		digest, err := s.Local.computeDigest(s.bounds, first.namer)
+		var digest wire.Digest
+		digest, err = s.Local.computeDigest(s.bounds, first.namer)
 		first.addDigest(difference{bounds: s.bounds}, digest, sketch.MinCellCount)
-		return err
-	}, func(err error) {
+	}, func() {
 		switch {
 		case !s.proceed(err):
 		case s.IsSkippedIfEmpty && first.localCount == 0:

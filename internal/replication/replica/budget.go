@@ -13,6 +13,10 @@ const (
 	maxSampleAge = 100 * time.Millisecond
 	// delayProbeTime is the duration of that timer. It expires during the work.
 	delayProbeTime = 2 * time.Millisecond
+	// maxCheckInterval is how soon waiting steps notice that reads are prompt again.
+	maxCheckInterval = 400 * time.Millisecond
+	// maxPassedCount is the later steps that may pass a first one, so that a long copy starves no spread.
+	maxPassedCount = 7
 	// maxLimitedShare is the share below which work for which nobody waits is postponed.
 	maxLimitedShare = 1.0 / 8
 )
@@ -24,9 +28,11 @@ type Budget struct {
 	host      host.Host
 	budget    flow.BackgroundBudget
 	isProbing bool
-	// steps is those of Offload that wait, and runningCount those that have started.
-	steps        []step
-	runningCount int
+	// firstSteps and laterSteps wait, in order. runningCount is the steps that have started.
+	firstSteps, laterSteps []step
+	runningCount           int
+	// passedCount is the later steps that have started since the latest first step.
+	passedCount int
 	// startTime is when the next step starts even if served requests keep the budget in debt.
 	startTime time.Duration
 	timer     *host.Timer
@@ -44,21 +50,38 @@ func NewBudget(h host.Host) *Budget {
 // AddReadDelay records how long a read has waited for its handler.
 func (b *Budget) AddReadDelay(delay time.Duration) { b.budget.AddReadDelay(delay, b.host.Uptime()) }
 
-// Offload is host.Host.Offload for a step of work that this server has initiated. Steps start in order, as the budget allows.
+// Offload is host.Host.Offload for a step of work that this server has initiated. It starts as the budget allows.
 func (b *Budget) Offload(work, done func()) {
-	b.steps = append(b.steps, step{work, done})
+	b.laterSteps = append(b.laterSteps, step{work, done})
 	b.startSteps()
 }
 
+// OffloadFirst is Offload for the first step of a session, which yields to the sessions that have begun.
+// A catch-up starts dozens at once. In turns, all would end late, and find the same differences.
+func (b *Budget) OffloadFirst(work, done func()) {
+	b.firstSteps = append(b.firstSteps, step{work, done})
+	b.startSteps()
+}
+
+func (b *Budget) takeStep() step {
+	queue := &b.laterSteps
+	if b.passedCount++; len(b.laterSteps) == 0 || len(b.firstSteps) > 0 && b.passedCount > maxPassedCount {
+		queue, b.passedCount = &b.firstSteps, 0
+	}
+	next := (*queue)[0]
+	(*queue)[0], *queue = step{}, (*queue)[1:]
+	return next
+}
+
 func (b *Budget) startSteps() {
-	for now := b.host.Uptime(); len(b.steps) > 0 && b.runningCount < b.budget.GetConcurrency(now); {
+	for now := b.host.Uptime(); len(b.firstSteps)+len(b.laterSteps) > 0 && b.runningCount < b.budget.GetConcurrency(now); {
 		if pause := min(b.budget.GetPause(now), b.startTime-now); pause > 0 {
-			b.timer.Schedule(min(pause, maxSampleAge*4))
+			b.timer.Schedule(min(pause, maxCheckInterval))
 			b.probeDelay()
 			return
 		}
-		next := b.steps[0]
-		b.steps[0], b.steps, b.runningCount = step{}, b.steps[1:], b.runningCount+1
+		next := b.takeStep()
+		b.runningCount++
 		b.OffloadRequest(next.work, func() {
 			endTime := b.host.Uptime()
 			b.runningCount, b.startTime = b.runningCount-1, endTime+b.budget.GetMaxPause(endTime-now, endTime)
