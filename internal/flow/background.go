@@ -17,19 +17,22 @@ const (
 	maxReadDelaySample = 8 * tolerableReadDelay
 	// delayHalfLife is the time in which the mean halves without samples.
 	delayHalfLife = 4 * time.Second
+	// UrgentShareFactor multiplies the share of a server for whose work lookups wait.
+	UrgentShareFactor = 8
 	// MaxPause bounds the wait before one step, so that background work always makes progress.
 	MaxPause = 4 * time.Second
 )
 
 // BackgroundBudget limits the share of the time in which a server has background work in progress.
 // The share is 1 while reads are prompt, and falls with the square of their delay. It has no
-// other state, so the servers on one core get equal shares. The zero value is unlimited.
+// memory of earlier shares, so the servers on one core get equal ones. The zero value is unlimited.
 type BackgroundBudget struct {
 	// readDelay is the mean as of sampleTime.
 	readDelay, sampleTime time.Duration
 	// debt is the busy time beyond the share, as of updateTime.
 	debt, updateTime time.Duration
 	runningCount     int
+	isUrgent         bool
 }
 
 // AddReadDelay records how long a read has waited for the CPU.
@@ -49,7 +52,22 @@ func (b *BackgroundBudget) getReadDelay(now time.Duration) time.Duration {
 // GetShare returns the share of the time that background work may take.
 func (b *BackgroundBudget) GetShare(now time.Duration) float64 {
 	ratio := float64(tolerableReadDelay) / float64(max(b.getReadDelay(now), tolerableReadDelay))
-	return max(ratio*ratio, minBackgroundShare)
+	share := max(ratio*ratio, minBackgroundShare)
+	if b.isUrgent {
+		return min(share*UrgentShareFactor, 1)
+	}
+	return share
+}
+
+// HasLateReads reports whether the delay limits work that is not urgent.
+func (b *BackgroundBudget) HasLateReads(now time.Duration) bool {
+	return b.getReadDelay(now) > tolerableReadDelay
+}
+
+// SetUrgent sets whether lookups wait for the work. The other servers on the core then yield to it.
+func (b *BackgroundBudget) SetUrgent(isUrgent bool, now time.Duration) {
+	b.advance(now)
+	b.isUrgent = isUrgent
 }
 
 // GetConcurrency returns how many steps may run at once. A single one leaves a thread for reads.

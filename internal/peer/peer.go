@@ -36,7 +36,7 @@ type Peer struct {
 	saver    *store.Saver
 	// holders, budget, coordinators, counter and delegate are nil on a client.
 	holders      [keyspace.MaxVersion + 1]*replication.Holder
-	budget       *replica.Budget
+	budget       *replica.Scheduler
 	coordinators *membership.Client
 	counter      *census.Counter
 	delegate     host.Handler
@@ -142,7 +142,7 @@ func (p *Peer) followIntervals(previous *config.Parameters) {
 
 func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 	config, directory := &p.config, p.Router.Directory
-	p.coordinators, p.counter, p.budget = client, census.NewCounter(&config.Network.Parameters), replica.NewBudget(h)
+	p.coordinators, p.counter, p.budget = client, census.NewCounter(&config.Network.Parameters), replica.NewScheduler(h)
 	for _, scheme := range config.Software.Schemes {
 		version := scheme.Version()
 		records := config.Stores[version]
@@ -161,7 +161,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 			return err
 		}
 		directory.AddView(member.GetView())
-		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Budget: p.budget, Logger: config.Logger})
+		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Budget: p.budget.AddKeyspace(), Logger: config.Logger})
 	}
 	directory.OnView = func(v *view.View) {
 		if holder := p.holders[v.Keyspace]; holder != nil {

@@ -45,7 +45,13 @@ func NewHolder(config Config) *Holder {
 	h.OnCatchUpStep, h.OnDeferralUpdate = h.StartSpread, h.ScheduleFilterCopy
 	h.OnFailedWrite = func() { h.ScheduleHandoff(h.Router.Network.ProbeInterval) }
 	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.PushOwnKeys, h.handleRenewal
+	h.Budget.IsUrgent = h.isDelayingLookups
 	return h
+}
+
+// isDelayingLookups reports whether a due copy or a verification is pending in a keyspace on which lookups depend.
+func (h *Holder) isDelayingLookups() bool {
+	return !h.IsRedundant() && !h.Member.HasLeft() && (!h.IsCaughtUp() || !h.Member.GetVerification().Keys.IsEmpty())
 }
 
 func (h *Holder) handleViewChange() {

@@ -85,8 +85,8 @@ func (rb *Rebalancer) startDeparture(d *departure) {
 			rb.pushToSurvivors(d.timeout, func() {})
 		}
 	})
-	switch complete := rb.Router.Directory.GetPolicy().Complete; {
-	case d.isPermanent && complete.Contains(keyspace.BaseVersion) && !complete.Contains(rb.Version): // no lookup depends on this keyspace
+	switch {
+	case d.isPermanent && rb.IsRedundant():
 		giveUpLease(true)
 	case rb.Member.IsLeased():
 		rb.spreadBeforeLeave(d, false, giveUpLease)

@@ -57,3 +57,9 @@ func (rp *Replica) IsMember(id identity.PeerID, credential *view.View) bool {
 	credential = rp.Router.Directory.AddView(credential)
 	return credential != nil && credential.Keyspace == rp.Version && credential.FindMember(id) != nil
 }
+
+// IsRedundant reports whether no lookup depends on this keyspace, because only the base keyspace is complete.
+func (rp *Replica) IsRedundant() bool {
+	complete := rp.Router.Directory.GetPolicy().Complete
+	return complete.Contains(keyspace.BaseVersion) && !complete.Contains(rp.Version)
+}

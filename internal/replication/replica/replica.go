@@ -24,9 +24,8 @@ type Config struct {
 	Member  *membership.Member
 	Scheme  record.Scheme
 	Records store.Records
-	// Budget is shared by the replicas of one server.
-	Budget *Budget
-	Logger *slog.Logger
+	Budget  *Budget
+	Logger  *slog.Logger
 }
 
 // Replica is a server's store and membership in one keyspace.
