@@ -38,8 +38,11 @@ func (r *Revision) NewRebuild(file *Network, epoch uint64, replacements []Replac
 	next := r.NewSuccessor()
 	next.Sequence, next.RebuildEpoch, next.ChangesKeys = epoch, epoch, true
 	for count, replacement := range replacements {
-		index := findCoordinator(r.Coordinators, replacement.Replaced.String())
-		switch added := findCoordinator(r.Coordinators, replacement.Coordinator.Endpoint.ID.String()); {
+		index, added := findCoordinator(r.Coordinators, replacement.Replaced.String()), findCoordinator(r.Coordinators, replacement.Coordinator.Endpoint.ID.String())
+		if index < 0 && r.IsRebuild() { // the command is repeated
+			index = added
+		}
+		switch {
 		case index < 0:
 			return nil, fmt.Errorf("peer id %s is not a coordinator in revision %d", replacement.Replaced, r.Sequence)
 		case slices.ContainsFunc(replacements[:count], func(other Replacement) bool { return other.Replaced == replacement.Replaced }):

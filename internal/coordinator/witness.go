@@ -65,7 +65,9 @@ func (c *Coordinator) forgetWitnesses() {
 	if !c.needsWitnesses() {
 		clear(c.witnesses.members)
 		clear(c.witnesses.others)
-		clear(c.witnesses.addresses)
+		if c.roster.GetMembership(keyspace.BaseVersion).GetMemberCount() > 0 { // a repeated rebuild needs some servers to ask
+			clear(c.witnesses.addresses)
+		}
 	}
 }
 

@@ -312,3 +312,39 @@ func TestRebuildIsRefusedUnlessItIsNeededAndAuthorized(t *testing.T) {
 		t.Errorf("the rebuild epoch is %d after the refusals, expected 0", epoch)
 	}
 }
+
+// No server has rejoined yet, so the survivor lists none.
+func TestRebuildFromAnEmptySurvivorCanBeRepeatedWithTheSameArguments(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	survivor := n.Coordinators[0]
+	request := coordinator.RebuildRequest{IgnoresSilentServers: true, Replacements: []config.Replacement{newReplacement(n.Coordinators[1], n.NewCoordinator())}}
+	simtest.Crash(n.Coordinators[1:]...)
+	simtest.RestartWiped(survivor)
+	first := mustRebuild(n, survivor, request)
+	n.Partition([]*simulation.Node{survivor})
+	n.Run(3 * n.Config.RenewInterval)
+	n.Heal()
+	second, err := planRebuild(n, survivor, request)
+	if err != nil || !slices.Equal(second.Coordinators, first.Coordinators) {
+		t.Errorf("the second plan is %+v with error %v, expected the coordinators %v", second, err, first.Coordinators)
+	}
+}
+
+// The 12 servers that rejoin lack the record, and would look like a new network.
+func TestEmptySurvivorReportsNoRecordMissing(t *testing.T) {
+	n := simtest.NewNetwork(t, 32, 0)
+	content := n.Store(n.NewClient, 1)[0]
+	holders := n.GetReplicas(simtest.OldVersion, content)
+	others := slices.DeleteFunc(n.GetServers(), func(server *simulation.Node) bool { return slices.Contains(holders, server) })
+	n.NewClient.Crash()
+	n.Partition(holders)
+	simtest.RestartWiped(n.Coordinators...)
+	mustRebuild(n, n.Coordinators[0], coordinator.RebuildRequest{IgnoresSilentServers: true})
+	waitForRejoins(n, others)
+	for range 5 {
+		n.ExpectOutcome(n.OldClient, content, lookup.Unavailable)
+	}
+	n.Heal()
+	waitForRejoins(n, holders)
+	n.ExpectFound([][]byte{content}, n.NewClient, n.OldClient)
+}
