@@ -101,3 +101,5 @@ At `5eaa1be`, the simulated `slow-copies.json` proved absence in 97.9% of the lo
 - On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, and H with them.
 
 **Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. A restarted server's first request to each source is about 15 B longer.
+
+**With the [key filter](key-filter.md),** holds no longer affect content that was never announced. Four of the tests above now assert that. The holds themselves remain for keys with an entry, such as content that has expired or was withdrawn within K, so each test keeps its marker for such a key. The wait for a dead replica [cannot be avoided](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return).

@@ -1,6 +1,6 @@
 # A model of the key filter
 
-The filter is not built yet. This entry has its rules, and the model in `lab/filtermodel` that checks them.
+This entry has the filter's rules, and the model in `lab/filtermodel` that checks them. [Another](key-filter.md) says where the product differs.
 
 ## The problem
 

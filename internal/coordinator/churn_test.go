@@ -313,7 +313,8 @@ func TestChurnIsNoSplit(t *testing.T) {
 				indefiniteSum += indefiniteShare
 				shares, shareSum, maxSuspectCount = append(shares, share), shareSum+share, max(maxSuspectCount, m.getBase().GetSuspectCount())
 				if len(shares)%int(6*time.Hour/sampleInterval) == 0 {
-					t.Logf("at %v: %.4f%% of keys held; %d suspects", m.world.Elapsed(), 100*share, m.getBase().GetSuspectCount())
+					t.Logf("at %v: %.4f%% of keys held; %d suspects; so far %.4f%% held and %.5f%% also without a filter quorum on average",
+						m.world.Elapsed(), 100*share, m.getBase().GetSuspectCount(), 100*shareSum/float64(len(shares)), 100*indefiniteSum/float64(len(shares)))
 				}
 			}
 			mean := shareSum / float64(len(shares))

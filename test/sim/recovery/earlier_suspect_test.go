@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -29,6 +30,8 @@ func TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect(t *testing.T) {
 	n := simtest.NewShortHorizonNetwork(t, 1, 20, 3*time.Second)
 	wipeTwoDisksAfterACrash(n)
 	n.ExpectNotFound(n.NewContents(1), n.NewClient)
+	result := n.NewClient.Find(n.NewIntendedContent())
+	knownbug.ExpectFailure(t, 149, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.NotFound) })
 }
 
 // The suspect is only cut off. The planted record stands for one that it takes by repair from two disks after their spread.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -113,6 +114,11 @@ func TestLossesThatTookNoWritesCountForOneHorizon(t *testing.T) {
 			n.Run(endTime + 5*lease - n.Elapsed())
 			expectSuspectsInView(n, servers[9], 1)
 			n.ExpectNotFound(n.NewContents(20), n.NewClient)
+			knownbug.ExpectFailure(t, 149, func(t testing.TB) {
+				for _, content := range n.PlantIntents(n.NewContents(20)) {
+					simtest.ExpectOutcomeOrReport(t, n.NewClient.Find(content), lookup.NotFound)
+				}
+			})
 		})
 	}
 }

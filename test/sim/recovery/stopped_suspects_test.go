@@ -26,6 +26,11 @@ func TestSuspectsThatStopJustAfterTheHealHoldNoKey(t *testing.T) {
 	}
 	n.ExpectFound([][]byte{content}, provider, n.OldClient)
 	n.ExpectNotFound(n.NewContents(20), n.OldClient)
+	knownbug.ExpectFailure(t, 149, func(t testing.TB) {
+		for _, absent := range n.PlantIntents(n.NewContents(20)) {
+			simtest.ExpectOutcomeOrReport(t, n.OldClient.Find(absent), lookup.NotFound)
+		}
+	})
 }
 
 // One suspect restarts gracefully beside a fourth one, which then returns. The planted record stands for one that repair brings later.
