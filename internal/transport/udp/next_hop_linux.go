@@ -23,7 +23,7 @@ func findNextHop(host netip.Addr) netip.Addr {
 	if err != nil {
 		return host
 	}
-	defer unix.Close(descriptor)
+	defer func() { _ = unix.Close(descriptor) }()
 	request := routeRequest{Route: unix.RtMsg{Family: unix.AF_INET6, Dst_len: uint8(host.BitLen())}}
 	if host.Is4() {
 		request.Route.Family = unix.AF_INET
