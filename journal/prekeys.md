@@ -15,12 +15,14 @@ A false prekey would let one server and an observer forge a whole quorum, so a h
 | Option | Bytes beside the view | Reader's checks, µs | Covers a walk's contacts | Verdict |
 |---|---|---|---|---|
 | A list that coordinators sign | 1,224 | 142, for 3 signatures | no | Not built. Every restart and rotation needs a new certificate, prekeys would ride on sharded renewals, and an outage of 2 h would return the whole network to handshakes. |
-| A signature on each prekey | 3,232 | 663 as one batch, 1,280 singly | yes, 101 B each | Not built. The view no longer fits the 3 packets that one request pays for, and a batch needs all 20 before the first is sent. |
-| **An implicit certificate** | 1,184 | 880 | yes, 37 B each | Chosen. |
+| An implicit certificate, as in ECQV | 1,184 | 880 | yes, 37 B each | Built first (`49b0764d`), and **unsafe**. |
+| **A signature on each prekey** | 3,032, for 30 members | 1,280 singly, 663 as one batch | yes, 101 B each | Chosen. |
 
-The 20 key agreements take 700 µs in each case. So the coordinators' list would save the reader about 0.7 ms a lookup, and is the option to revisit if clients' CPU time matters more than the dependency. The implicit certificate also has no state: nothing is verified on receipt, only the servers that are asked cost anything, and the simulator needs no keys.
+The 20 key agreements take 700 µs in each case. So the coordinators' list would save the reader about 1.1 ms a lookup, and is the option to revisit if clients' CPU time matters more than the dependency. A batch is not built: it needs all 20 before the first is sent, and the transport gets calls singly.
 
-Its challenge has 128 bits, and the library's multiplications always double 256 times. A loop of 128 doublings took the derivation from 59 to 44 µs.
+The implicit certificate was a point R, for the public key R + h·A and the private key r + h·a. Nobody but the owner can know that private key, so a forgery looked harmless. A model that reviewed the packet showed the flaw: a faulty referrer chooses r, hands out R for an honest server, and records the request. The lookup succeeds through the fallback. Whoever steals a later opens that request, which is bug 22. Forward secrecy needs proof that the owner has drawn the key, and that is a signature. `TestNothingIsEncryptedToAPlantedPrekey` checks it.
+
+With 101 B, idle upkeep rose to 65 B/s a server. Servers probe few of the contacts that they ask for, so those come without prekeys, which gives 30 B/s.
 
 ## The session
 
@@ -33,7 +35,7 @@ Its challenge has 128 bits, and the library's multiplications always double 256 
 
 NK1 could replace NK altogether. Then a corrupt initiation would cost the server three operations instead of one, so the handshake is unchanged.
 
-An observer can still hold back a packet and deliver it once, later. That is true of any session.
+An attacker on the path can still hold back a lookup's 20 packets and deliver each once, later, which gives it 20 reply sizes. That is true of any session. A send time in the request would cut the window from 2 h to the clock tolerance of 5 minutes, which is still enough for the attack, so it is not built.
 
 ## CPU time
 

@@ -6,55 +6,31 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/codec/codectest"
 )
 
 const testExpiry = 1_900_000_000
 
-func TestDerivedPublicKeyBelongsToThePrivateKey(t *testing.T) {
-	network := NewNetworkID()
-	for range 64 {
-		key := GenerateKey()
-		pair := key.GeneratePrekey(network, testExpiry, rand.Reader)
-		private, err := ecdh.X25519().NewPrivateKey(pair.PrivateKey[:])
-		if err != nil {
-			t.Fatal(err)
-		}
-		derived, err := pair.DerivePublicKey(network, key.ID())
-		if expected := [32]byte(private.PublicKey().Bytes()); err != nil || derived != expected || pair.PublicKey != expected {
-			t.Fatalf("the derived key is %x with error %v and the pair has %x, expected %x", derived, err, pair.PublicKey, expected)
-		}
-	}
-}
-
-func TestPrekeyIsBoundToItsOwnerNetworkAndExpiry(t *testing.T) {
+func TestPrekeyIsBoundToItsOwnerNetworkKeyAndExpiry(t *testing.T) {
 	network, key := NewNetworkID(), GenerateKey()
 	pair := key.GeneratePrekey(network, testExpiry, rand.Reader)
-	for name, test := range map[string]struct {
-		network NetworkID
-		owner   PeerID
-		expiry  int64
-	}{
-		"owner":   {network, GenerateKey().ID(), testExpiry},
-		"network": {NewNetworkID(), key.ID(), testExpiry},
-		"expiry":  {network, key.ID(), testExpiry + 1},
-	} {
-		changed := Prekey{test.expiry, pair.Commitment}
-		if derived, err := changed.DerivePublicKey(test.network, test.owner); err != nil || derived == pair.PublicKey {
-			t.Errorf("another %s gave the key %x and error %v, expected another key", name, derived, err)
-		}
+	private, err := ecdh.X25519().NewPrivateKey(pair.PrivateKey[:])
+	if err != nil || [32]byte(private.PublicKey().Bytes()) != pair.PublicKey || !pair.Verify(network, key.ID()) {
+		t.Fatalf("the prekey %+v is not the signed public key of its private key; the error is %v", pair.Prekey, err)
 	}
-	if again := key.GeneratePrekey(network, testExpiry, rand.Reader); again.PrivateKey == pair.PrivateKey {
+	other := key.GeneratePrekey(network, testExpiry, rand.Reader)
+	if other.PrivateKey == pair.PrivateKey {
 		t.Error("the identity key and the expiry determine the private key")
 	}
-}
-
-// For such an id, the commitment alone would determine the key.
-func TestPrekeyOfAnIDOfSmallOrderIsInvalid(t *testing.T) {
-	pair := GenerateKey().GeneratePrekey(NetworkID{}, testExpiry, rand.Reader)
-	if _, err := pair.DerivePublicKey(NetworkID{}, PeerID{1}); err == nil {
-		t.Error("the identity point has a prekey")
+	for name, isVerified := range map[string]bool{
+		"owner":   pair.Verify(network, GenerateKey().ID()),
+		"network": pair.Verify(NewNetworkID(), key.ID()),
+		"expiry":  (&Prekey{testExpiry + 1, pair.PublicKey, pair.Signature}).Verify(network, key.ID()),
+		"key":     (&Prekey{testExpiry, other.PublicKey, pair.Signature}).Verify(network, key.ID()),
+	} {
+		if isVerified {
+			t.Errorf("the signature is valid for another %s", name)
+		}
 	}
 }
 
@@ -75,23 +51,7 @@ func TestPrekeyValidity(t *testing.T) {
 	}
 }
 
-func BenchmarkDerivePublicKey(b *testing.B) {
-	key := GenerateKey()
-	pair := key.GeneratePrekey(NetworkID{}, testExpiry, rand.Reader)
-	for b.Loop() {
-		if _, err := pair.DerivePublicKey(NetworkID{}, key.ID()); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
 func FuzzPrekey(f *testing.F) {
-	key := NewKey([32]byte{1})
-	pair := key.GeneratePrekey(NetworkID{}, testExpiry, rand.Reader)
-	codectest.FuzzFormat(f, func(data []byte) (prekey Prekey, err error) {
-		if err = codec.Decode(data, &prekey); err == nil {
-			_, err = prekey.DerivePublicKey(NetworkID{}, key.ID())
-		}
-		return prekey, err
-	}, func(prekey Prekey) ([]byte, error) { return codec.Encode(&prekey), nil }, codec.Encode(&pair.Prekey))
+	pair := NewKey([32]byte{1}).GeneratePrekey(NetworkID{}, testExpiry, rand.Reader)
+	codectest.FuzzRoundTrip(f, &pair.Prekey)
 }

@@ -49,7 +49,10 @@ func (r *Router) AnswerQuery(from netip.AddrPort, query *wire.Query, reply *wire
 	}
 	reply.Contacts = make([]wire.Referral, len(selected))
 	for i, e := range selected {
-		reply.Contacts[i] = wire.Referral{Contact: e.contact, RoundTrip: wire.NewRoundTrip(e.roundTrip), Prekey: r.findSharedPrekey(e.contact.Endpoint.ID, now)}
+		reply.Contacts[i] = wire.Referral{Contact: e.contact, RoundTrip: wire.NewRoundTrip(e.roundTrip)}
+		if query.NeedsContactPrekeys() {
+			reply.Contacts[i].Prekey = r.findSharedPrekey(e.contact.Endpoint.ID, now)
+		}
 	}
 }
 

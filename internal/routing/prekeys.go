@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// knownPrekey is the prekey that a peer uses for one server. A false one costs a handshake.
+// maxMemberPrekeyCount keeps most views within the reply that two padded packets pay for.
+const maxMemberPrekeyCount = 30
+
+// knownPrekey is the prekey that a peer uses for one server. The transport verifies it, and a false one costs a handshake.
 type knownPrekey struct {
 	identity.Prekey
 	// isFromOwner means that the server itself has sent it. Only those are passed on,
@@ -58,10 +62,10 @@ func (r *Router) findSharedPrekey(server identity.PeerID, now time.Time) identit
 	return identity.Prekey{}
 }
 
-// GetMemberPrekeys returns wire.QueryReply.MemberPrekeys for v.
-func (r *Router) GetMemberPrekeys(v *view.View) []identity.Prekey {
+// GetMemberPrekeys returns wire.QueryReply.MemberPrekeys for v. Only the members closest to target have one.
+func (r *Router) GetMemberPrekeys(v *view.View, target keyspace.Position) []identity.Prekey {
 	prekeys, now := make([]identity.Prekey, len(v.Members)), r.Now()
-	for i := range v.Members {
+	for _, i := range v.SelectClosest(target, maxMemberPrekeyCount) {
 		prekeys[i] = r.findSharedPrekey(v.Members[i].Endpoint.ID, now)
 	}
 	return prekeys
@@ -79,6 +83,14 @@ func (r *Router) preparePrekeys(server identity.PeerID, query *Query) identity.P
 		query.SenderPrekeyExpiry = r.GetPrekey().Expiry
 	}
 	return known.Prekey
+}
+
+// forgetPrekey follows a query to server that took a second round trip. A false prekey with
+// a late expiry would keep a client from adopting the true one.
+func (r *Router) forgetPrekey(server identity.PeerID) {
+	if !r.isServer() && r.prekeys.get(server).Expiry != 0 {
+		r.prekeys.set(server, knownPrekey{}, r.Uptime())
+	}
 }
 
 // recordPrekeys keeps the prekeys in a reply of server.
@@ -123,7 +135,7 @@ func (r *Router) refreshMemberPrekey(sender identity.Endpoint, expiry int64) {
 }
 
 // needsHandshake reports whether a query to server is expected to take two round trips.
-// Each reply leaves a prekey that outlasts its session, so no session exists without one.
+// Replies leave a prekey that outlasts their session, so few sessions exist without one.
 func (r *Router) needsHandshake(server identity.Endpoint) bool {
 	return r.findPrekey(server.ID, r.Now()).Expiry == 0
 }

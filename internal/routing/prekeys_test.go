@@ -78,6 +78,24 @@ func TestPrekeyWithADistantExpiryIsIgnored(t *testing.T) {
 	}
 }
 
+func TestClientReplacesAPrekeyThatCostAHandshake(t *testing.T) {
+	n := newTestNetwork(t, 3, 1)
+	client, owner := n.addClient(), n.servers[1]
+	client.prekeys.set(owner.endpoint.ID, knownPrekey{Prekey: identity.Prekey{Expiry: identity.NewPrekeyExpiry(n.Now())}}, client.Uptime())
+	n.ObserveCall = func(_ wire.Message, options host.CallOptions) {
+		if options.Prekey.Expiry != 0 && options.Prekey.PublicKey == [32]byte{} {
+			options.SetupTime.Store(1)
+		}
+	}
+	for range 2 {
+		client.probe(owner.endpoint)
+		n.Run(time.Second)
+	}
+	if known := client.findPrekey(owner.endpoint.ID, n.Now()); known.Prekey != owner.GetPrekey() {
+		t.Errorf("the client uses %+v, expected %+v", known.Prekey, owner.GetPrekey())
+	}
+}
+
 func TestRoundTripExcludesTheHandshakeAndTimersAllowForIt(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	n := newLinkedNetwork(t, 3, 1, func(_, _ identity.Endpoint) (time.Duration, bool) { return roundTrip / 2, true })

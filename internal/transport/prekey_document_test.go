@@ -37,7 +37,6 @@ func TestDocumentedPrekeyVectors(t *testing.T) {
 	vectors.Check(t, nil, vectortest.Vectors{
 		"prekey":          codec.Encode(&pair.Prekey),
 		"private-key":     pair.PrivateKey[:],
-		"public-key":      pair.PublicKey[:],
 		"session-key":     instance.key.secret[:],
 		"prekey-request":  request,
 		"prekey-response": sealRaw(&instance.key, packetHeader{packetType: longResponseType, call: header.call, token: instance.computeToken(from)}, inputs["response-body"]),

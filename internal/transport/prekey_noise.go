@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -24,6 +25,8 @@ var fallbackPattern = noise.HandshakePattern{
 		{noise.MessagePatternE, noise.MessagePatternDHEE, noise.MessagePatternDHES},
 	},
 }
+
+var errForgedPrekey = errors.New("the server has not signed the prekey")
 
 // prekeyID is the start of a prekey's X25519 public key.
 type prekeyID [8]byte
@@ -50,15 +53,14 @@ func newPrekeyConfig(network identity.NetworkID, server identity.PeerID, random 
 	return config
 }
 
-// writePrekeyMessage sets the keys of secrets. It derives the prekey's public key, and
-// does one X25519 operation.
+// writePrekeyMessage sets the keys of secrets. It verifies one signature, and does one
+// X25519 operation.
 func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, server identity.PeerID, prekey *identity.Prekey, ephemeral *ephemeralKey) (*prekeyFields, error) {
-	publicKey, err := prekey.DerivePublicKey(network, server)
-	if err != nil {
-		return nil, err
+	if !prekey.Verify(network, server) {
+		return nil, errForgedPrekey
 	}
 	config := newPrekeyConfig(network, server, ephemeral)
-	config.Initiator, config.PeerStatic = true, publicKey[:]
+	config.Initiator, config.PeerStatic = true, prekey.PublicKey[:]
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, err
@@ -69,7 +71,7 @@ func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, ser
 	}
 	secrets.setNoiseResult(state, first, second)
 	fields := &prekeyFields{}
-	copy(fields[copy(fields[:], publicKey[:len(prekeyID{})]):], message[x25519.Size:])
+	copy(fields[copy(fields[:], prekey.PublicKey[:len(prekeyID{})]):], message[x25519.Size:])
 	return fields, nil
 }
 

@@ -137,8 +137,8 @@ func TestUnusablePrekeyCostsOnlyTheHandshake(t *testing.T) {
 			prekey.Expiry++
 			return server
 		},
-		"no point": func(server *testPeer, prekey *identity.Prekey) *testPeer {
-			prekey.Commitment = [32]byte{2}
+		"changed key": func(server *testPeer, prekey *identity.Prekey) *testPeer {
+			prekey.PublicKey = [32]byte{2}
 			return server
 		},
 	} {
@@ -223,9 +223,21 @@ func TestStolenServerKeyOpensNoRecordedPrekeyRequest(t *testing.T) {
 	injectPackets(thief.Transport, client.Address(), packet)
 	checkRequestCount(t, thief, 0)
 	header, _ := parseHeader(packet)
-	for _, pair := range []identity.PrekeyPair{thief.server.prekeys[0].pair, {PublicKey: thief.server.publicKey, PrivateKey: thief.server.privateKey}} {
+	for _, pair := range []identity.PrekeyPair{thief.server.prekeys[0].pair, {Prekey: identity.Prekey{PublicKey: thief.server.publicKey}, PrivateKey: thief.server.privateKey}} {
 		if thief.server.readPrekeyMessage(&header, &pair, rand.Reader) != nil {
 			t.Error("a key that follows from the identity key opened the request")
+		}
+	}
+}
+
+// Whoever has planted the prekey, or later steals the identity key, must find no request to open.
+func TestNothingIsEncryptedToAPlantedPrekey(t *testing.T) {
+	client, server := openPeer(t), openPeer(t)
+	planted := identity.GenerateKey().GeneratePrekey(testNetwork, server.GetPrekey().Expiry, rand.Reader)
+	checkCall(t, client.Transport, server.endpoint, 100, 100, newPrekeyOptions(planted.Prekey))
+	for _, packet := range client.conn.getPackets() {
+		if header, _ := parseHeader(packet); header.prekey != nil {
+			t.Errorf("the client sent the prekey request %x, expected a handshake", packet)
 		}
 	}
 }

@@ -133,12 +133,17 @@ func (v *View) ListRemoved(previous *View) (removed []*Member) {
 // SelectReplicas returns the indexes in Members of the replica set of key,
 // closest first.
 func (v *View) SelectReplicas(key keyspace.Position) []int {
+	return v.SelectClosest(key, keyspace.ReplicaCount)
+}
+
+// SelectClosest is SelectReplicas for up to count members.
+func (v *View) SelectClosest(key keyspace.Position, count int) []int {
 	indexes := make([]int, len(v.Members))
 	for i := range indexes {
 		indexes[i] = i
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return key.CompareDistance(&v.Members[a].position, &v.Members[b].position) })
-	return indexes[:v.GetReplicaCount()]
+	return indexes[:min(count, len(indexes))]
 }
 
 // GetReplicaCountWithSuspects returns the replica count of the write quorum.

@@ -156,17 +156,22 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Process)
 }
 
+// NeedsContactPrekeys is false for the upkeep of a server, which probes few of the contacts and is in no hurry.
+func (m *Query) NeedsContactPrekeys() bool { return m.Sender == nil || m.Selection == SelectNextHops }
+
 // GetExpectedReplySize estimates the encoded reply to an anonymous request, so
 // that the transport can pad a first request enough to be answered at once.
 // groupsSize is the sender's estimate for a read, or 0.
 func GetExpectedReplySize(request Message, groupsSize int) int {
-	const headerSize, endpointSize, prekeySize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 37, 5000, 400, 100, 6
-	const contactSize = endpointSize + prekeySize
+	const headerSize, endpointSize, prekeySize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 101, 5800, 400, 100, 6
 	query, isQuery := request.(*Query)
 	if !isQuery {
 		return MaxContactCount * endpointSize
 	}
-	size := headerSize
+	size, contactSize := headerSize, endpointSize
+	if query.NeedsContactPrekeys() {
+		contactSize += prekeySize
+	}
 	if query.NeedsPrekey {
 		size += prekeySize
 	}

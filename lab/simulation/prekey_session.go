@@ -42,7 +42,7 @@ func (c *call) selectPrekeySession() *session {
 		maps.DeleteFunc(p.latest, func(_ identity.Endpoint, s *session) bool { return now >= s.expiry })
 		p.erasureTime = now + transport.PrekeySessionLifetime
 	}
-	if h.charge(prekeyDerivationTime + keyAgreementTime); now >= p.ephemeralExpiry {
+	if h.charge(prekeyCheckTime + keyAgreementTime); now >= p.ephemeralExpiry {
 		h.charge(initiationTime - keyAgreementTime)
 		p.ephemeralExpiry = now + transport.EphemeralKeyLifetime
 	}

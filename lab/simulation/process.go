@@ -19,8 +19,8 @@ const (
 	// handshake also needs a second key agreement.
 	initiationTime   = 70 * time.Microsecond
 	keyAgreementTime = 43 * time.Microsecond
-	// prekeyDerivationTime is identity.Prekey.DerivePublicKey.
-	prekeyDerivationTime = 45 * time.Microsecond
+	// prekeyCheckTime is identity.Prekey.Verify.
+	prekeyCheckTime = 52 * time.Microsecond
 	// callbackTime is a callback of the event loop or a timer.
 	callbackTime = 8 * time.Microsecond
 	// storeAccessTime is offloaded work, apart from the records that it receives.

@@ -11,8 +11,8 @@ import (
 // only has the size and the lifetime of a prekey.
 func (h *Host) GetPrekey() identity.Prekey {
 	if count := len(h.prekeys); count == 0 || !h.prekeys[count-1].IsCurrentAt(h.Now()) {
-		added := identity.Prekey{Expiry: identity.NewPrekeyExpiry(h.Now()), Commitment: h.endpoint.ID}
-		binary.BigEndian.PutUint64(added.Commitment[:], uint64(h.network.elapsed))
+		added := identity.Prekey{Expiry: identity.NewPrekeyExpiry(h.Now()), PublicKey: h.endpoint.ID}
+		binary.BigEndian.PutUint64(added.PublicKey[:], uint64(h.network.elapsed))
 		h.prekeys = append(h.prekeys[max(count+1-identity.MaxPrekeyCount, 0):], added)
 	}
 	return h.prekeys[len(h.prekeys)-1]

@@ -80,7 +80,7 @@ func (h *ReadHandler) addContext(query *wire.Query, reply *wire.QueryReply) *wir
 		reply.Context.View = nil
 	} else if reply.Context.View != nil {
 		reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
-		reply.MemberPrekeys = h.Router.GetMemberPrekeys(reply.Context.View)
+		reply.MemberPrekeys = h.Router.GetMemberPrekeys(reply.Context.View, query.Prefix.First())
 	}
 	if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
 		reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it
