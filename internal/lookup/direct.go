@@ -173,7 +173,7 @@ func (s *directSearch) startWalk(approaches bool) {
 			state := s.getServer(to)
 			state.hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
-			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly()) && s.isBestViewSource(to)
+			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly() && (s.view == nil || s.router.IsOutgrown(s.view))) && s.isBestViewSource(to)
 			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) && !state.isFetching && !state.isPaging {
 				query.Read = s.lookup.newRead()
 			}
@@ -235,8 +235,12 @@ func (s *directSearch) retry(attempt int) {
 	if s.advance(); s.lookup.awaitsRepeat {
 		return
 	}
-	// A keyspace that cannot prove absence has nothing more to give once it has replied.
-	if !s.canProve() && (s.getProof() == proof.Adequate || attempt < wideAttempt && s.hasReplicaReply()) {
+	// A keyspace that cannot prove absence is read in full only if the one that can has stalled.
+	if !s.canProve() && (s.getProof() == proof.Adequate || !s.lookup.isStalled()) {
+		return
+	}
+	if !s.canProve() && !s.hasAskedAll && (s.view != nil || s.hasAuthority) { // so far it has had only its first reads
+		s.askReplicas(true)
 		return
 	}
 	repliedCount, _ := s.tracker.CountReplicas()
@@ -244,8 +248,10 @@ func (s *directSearch) retry(attempt int) {
 	if !s.lookup.isProbing() {
 		s.askReplicas(true)
 	}
-	s.retrySources()
-	s.askFilters(attempt >= wideAttempt) // at the first retry, the slowest replies are mostly about to arrive
+	if !s.lookup.mayBeQueued() {
+		s.retrySources()
+	}
+	s.askFilters(attempt >= wideAttempt && !s.lookup.mayBeQueued()) // at the first retry, the slowest replies are mostly about to arrive
 	s.pollView()
 	// The cached view may be stale, or a record may be on servers that are not members. But while
 	// no server at all replies, a walk would only add to what delays them.

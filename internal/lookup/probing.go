@@ -46,3 +46,13 @@ func (l *lookup) isProbing() bool {
 	isEarly := l.attempt < wideAttempt || age < l.getProbeTimeout()
 	return isEarly && (age < firstReadDelay || limiter.IsCongested() || limiter.HasSaturatedServers() || l.isSilent())
 }
+
+// mayBeQueued reports whether the missing replies may only be late. More requests would then delay them further.
+func (l *lookup) mayBeQueued() bool {
+	return (l.isCongested() || l.Router.Limiter.HasSaturatedServers()) && l.getAge() < min(l.Router.Network.RequestTimeout, l.options.Timeout/fallbackDelayDivisor)
+}
+
+// isStalled reports whether the lookup has taken longer than distance and queues explain.
+func (l *lookup) isStalled() bool {
+	return l.getAge() >= min(slowLookupAge, l.options.Timeout/fallbackDelayDivisor) && !l.mayBeQueued()
+}
