@@ -116,6 +116,11 @@ type Parameters struct {
 	StartHeld bool
 	// StartNewOnly starts a new network in new-only. It has no effect on an existing one.
 	StartNewOnly bool
+	// StartSmallQuorum lets 12 key filters prove absence instead of 18. An absent lookup then takes about a third
+	// fewer requests, and answers before lost servers are removed. It is off because 12 faulty servers could deny
+	// a record, and a provider that invents a deadline could hide its own. Set it only for a new network whose
+	// servers and providers are all trusted. See journal/key-filter.md.
+	StartSmallQuorum bool
 }
 
 // NewProductionParameters returns the defaults of a network file.
@@ -190,7 +195,9 @@ func (p *Parameters) GetRetention() time.Duration { return p.GetHorizon() * 5 / 
 func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + p.MembershipLease/20 }
 
 // GetQuorums returns the quorum sizes of the network.
-func (p *Parameters) GetQuorums() quorum.Rules { return quorum.Rules{FaultCount: p.FaultCount} }
+func (p *Parameters) GetQuorums() quorum.Rules {
+	return quorum.Rules{FaultCount: p.FaultCount, HasSmallFilterQuorum: p.StartSmallQuorum}
+}
 
 // GetMaxPolicyAge returns how long a peer relies on a reply that has named no newer
 // policy. Heartbeats get such replies more often.

@@ -52,6 +52,7 @@ type parametersTable struct {
 	SkipV1Reads          *bool     `toml:"skip_v1_reads"`
 	StartHeld            *bool     `toml:"start_held"`
 	StartNewOnly         *bool     `toml:"start_new_only"`
+	StartSmallQuorum     *bool     `toml:"start_small_quorum"`
 
 	RequireForwardSecrecy *bool `toml:"require_forward_secrecy,omitempty"`
 }
@@ -96,6 +97,7 @@ func newNetworkFile(n *Network) *networkFile {
 			SkipV1Reads:          &n.SkipV1Reads,
 			StartHeld:            &n.StartHeld,
 			StartNewOnly:         &n.StartNewOnly,
+			StartSmallQuorum:     &n.StartSmallQuorum,
 
 			RequireForwardSecrecy: &n.RequireForwardSecrecy,
 		},

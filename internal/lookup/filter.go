@@ -20,7 +20,7 @@ func getReadPrefixLength(reply *routing.Reply) int {
 // needsFilters reports whether reads ask for the answers of key filters. A replica without
 // authority sends one unasked, so a lookup in a calm range pays nothing for them.
 func (s *directSearch) needsFilters() bool {
-	return s.tracker.HasClearFilter() && !s.lookup.hasProvider()
+	return (s.tracker.HasClearFilter() || s.tracker.Rules.HasSmallFilterQuorum) && !s.lookup.hasProvider()
 }
 
 // isBlocked reports whether so many leased replicas of the view lack authority, as in a hold, that no absence quorum can follow.
@@ -68,4 +68,25 @@ func (s *directSearch) askFilters(isRetry bool) {
 			s.read(state.Endpoint, nil, true)
 		}
 	}
+}
+
+// askSmallQuorum reads only the nearest replicas, one more than a small filter quorum, and reports whether
+// those may still prove absence. Otherwise, and from the first retry on, the search needs all replicas.
+func (s *directSearch) askSmallQuorum() bool {
+	rules := s.tracker.Rules
+	count := rules.GetFilterAbsenceQuorum(len(s.replicas)) + 1
+	if !rules.HasSmallFilterQuorum || !s.needsFilters() || s.lookup.attempt > 0 || count >= len(s.replicas) {
+		return false
+	}
+	isWaiting := false
+	for _, state := range s.replicas[:count] {
+		if _, isLeased := s.tracker.JudgeFilter(&state.Server); state.wasRead && !state.isWaiting && !isLeased {
+			return false
+		}
+		if !state.wasRead {
+			s.read(state.Endpoint, nil, true)
+		}
+		isWaiting = isWaiting || state.isWaiting
+	}
+	return isWaiting || s.getProof() == proof.Exhaustive
 }

@@ -6,6 +6,9 @@ import "github.com/wayfern/wayfern/internal/keyspace"
 // with each filter entry that was confirmed in it, whatever the size of its replica set.
 const FilterSourceQuorum = keyspace.ReplicaCount - keyspace.ReplicaCount/2
 
+// smallFilterQuorum is the lowest R that lab/filtermodel checks.
+const smallFilterQuorum = 12
+
 // GetIntentQuorum returns P, the replicas that must sync an intent: a majority.
 func (r Rules) GetIntentQuorum(replicaCount int) int { return replicaCount/2 + 1 }
 
@@ -17,6 +20,9 @@ func (r Rules) GetFilterSourceQuorum(replicaCount int) int {
 // GetFilterAbsenceQuorum returns R, the leased replicas without a filter entry that prove absence. It is
 // never below FilterSourceQuorum, since the survivors of a shrunken replica set can all lack an entry.
 func (r Rules) GetFilterAbsenceQuorum(replicaCount int) int {
+	if r.HasSmallFilterQuorum {
+		replicaCount = min(replicaCount, smallFilterQuorum+SpareCount)
+	}
 	return max(FilterSourceQuorum, replicaCount-SpareCount)
 }
 

@@ -18,6 +18,8 @@ const (
 type Rules struct {
 	// FaultCount is F: the members of a replica set that a confirmed write may miss.
 	FaultCount int
+	// HasSmallFilterQuorum lowers R to smallFilterQuorum.
+	HasSmallFilterQuorum bool
 }
 
 // GetMinMemberCount returns F+3, the smallest replica set whose write quorum has

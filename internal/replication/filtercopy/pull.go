@@ -217,6 +217,9 @@ func (p *pull) send(r round) {
 		} else if p.isStream && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
 			p.pageSize = min(2*p.pageSize, maxPageSize)
 		}
+		if limit := p.NewCopyValidator().MaxDeadline + (p.Router.Network.GetDeadlineMargin() + time.Second).Milliseconds(); limitTimes(reply, limit) {
+			p.source = nil // if it is honest, its entries outlast the ones that are merged here
+		}
 		p.mergePage(reply)
 	})
 }
@@ -284,6 +287,16 @@ func (p *pull) isDense() bool {
 		differenceCount += pending.differenceCount
 	}
 	return differenceCount > maxSparseCount || len(p.pending) > maxRangeCount
+}
+
+// limitTimes lowers the times of reply to limit, so that a faulty server can make no entry permanent. It reports whether any was later.
+func limitTimes(reply *wire.PullFilterReply, limit int64) (isLowered bool) {
+	isLowered, reply.FullUntil = reply.FullUntil > limit, min(reply.FullUntil, limit)
+	for i := range reply.Difference.Entries {
+		entry := &reply.Difference.Entries[i]
+		isLowered, entry.Expiry, entry.Deadline = isLowered || entry.Expiry > limit, min(entry.Expiry, limit), min(entry.Deadline, limit)
+	}
+	return isLowered
 }
 
 // mergePage stores the entries of reply, and the mark of a full filter, without which a successor would cover what that has left out.

@@ -219,6 +219,17 @@ func TestFilterCoverageNeedsTenSources(t *testing.T) {
 	}
 }
 
+func TestSourceWithAnEntryBeyondTheRetentionCountsForNothing(t *testing.T) {
+	n := newCoveredNetwork(t, 19)
+	muteFilters(n.GetServers()[:9])
+	mergeFilters(n, n.GetServers()[18:], keyfilter.Entry{Fingerprint: 5, Deadline: n.Now().AddDate(3, 0, 0).UnixMilli()})
+	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
+	expectFilterGapFor(n, 20*time.Second, joiner)
+	if entry, limit := getFilter(joiner).Get(5), n.Now().Add(n.Config.GetRetention()+time.Minute); entry.Expiry == 0 || entry.Expiry > limit.UnixMilli() {
+		t.Errorf("the joiner has the entry %v, expected an expiry up to %d", entry, limit.UnixMilli())
+	}
+}
+
 func TestServersThatAllRestartedCoverTheirFiltersOnlyTogether(t *testing.T) {
 	n := newCoveredNetwork(t, 16)
 	servers := n.GetServers()

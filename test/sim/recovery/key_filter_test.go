@@ -211,3 +211,22 @@ func TestHoldDoesNotDelayALookupOfStoredContent(t *testing.T) {
 		t.Errorf("a lookup takes up to %v in a hold and %v before it, expected at most twice that", latency, calmLatency)
 	}
 }
+
+func TestSmallQuorumAnswersWithFewerRequestsAndBeforeARemoval(t *testing.T) {
+	n := newCoveredNetwork(t, 20, simtest.UseProductionLeases, func(p *config.Parameters) { p.StartSmallQuorum = true })
+	stored := n.Store(n.OldClient, 5)
+	n.ExpectNotFound(n.NewContents(5), n.OldClient)
+	if count := n.ExpectOutcome(n.OldClient, n.NewContents(1)[0], lookup.NotFound).RequestCount; count > 14 {
+		t.Errorf("an absent lookup took %d requests, expected at most 14", count)
+	}
+	if result := n.ExpectOutcome(n.OldClient, stored[0], lookup.Found); result.IsPartial {
+		t.Error("a lookup of stored content is partial")
+	}
+	content, holders, _ := plantWithMinimalIntent(n)
+	simtest.Crash(holders...)
+	crashTime := n.Elapsed()
+	if n.ExpectNotFound(n.NewContents(5), n.OldClient); n.Elapsed()-crashTime > n.Config.MembershipLease/2 {
+		t.Errorf("5 absent lookups took %v after the loss of 3 replicas, expected under half a lease", n.Elapsed()-crashTime)
+	}
+	expectNeverMissing(n, content, 3*n.Config.MembershipLease)
+}
