@@ -54,7 +54,7 @@ Stored content was slow in a hold for two reasons. Real processes, 60 servers of
 |---|---|
 | no filter | 2.6 s |
 | filters, so absent lookups no longer wait | 107 ms |
-| a lookup with a provider ends at 18 replies if no absence quorum can follow | not measured |
+| a lookup with a provider ends at 18 replies if no absence quorum can follow | 48 ms, and 52 ms before the loss, on busy cores |
 
 The last change first reached only old readers, because a new one also waited for the keyspace that could not prove anything.
 
