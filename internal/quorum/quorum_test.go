@@ -14,7 +14,7 @@ const maxEnumeratedCount = 10
 func forEachRules(check func(r Rules, replicaCount int)) {
 	for faultCount := range MaxFaultCount + 1 {
 		for replicaCount := range keyspace.ReplicaCount + 1 {
-			check(Rules{faultCount}, replicaCount)
+			check(Rules{FaultCount: faultCount}, replicaCount)
 		}
 	}
 }
