@@ -43,6 +43,8 @@ type server struct {
 	isLocated bool
 	// isRetried means that a read was repeated for lack of a reply, and has no answer yet.
 	isRetried bool
+	// hasReportedError means that it has answered its last read with an error other than overload.
+	hasReportedError bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.
 	isBlocker bool
 	// isLeased is that of its last reply to a read.

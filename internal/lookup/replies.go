@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -8,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -36,6 +38,8 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *routing.Query,
 	if query.Read != nil {
 		state.isWaiting, state.isPaging = false, false
 		state.hasKey = state.hasKey || err == nil
+		failure, isAnswered := errors.AsType[*wire.Failure](err)
+		state.hasReportedError = isAnswered && failure.Reason != wire.FailureBusy
 		l.recordPageRead(query, err)
 		if s.reads.Remove(from); state.isFetching {
 			state.isFetching = false
