@@ -145,7 +145,8 @@ func (p *pull) startRecentPasses() {
 	for _, share := range recentShares {
 		cutoffs = append(cutoffs, p.Router.Now().Add(retention-retention/share).UnixMilli())
 	}
-	p.laterCutoffs = append(cutoffs[1:], p.local.Cutoff)
+	cutoffs = append(cutoffs, p.local.Cutoff)
+	p.laterCutoffs = cutoffs[1:]
 	p.startPass(cutoffs[0])
 }
 
