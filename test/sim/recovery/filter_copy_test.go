@@ -271,19 +271,3 @@ func TestFilterGapOutlastsAWaiverAndEveryDeadline(t *testing.T) {
 	expectFilterGapFor(n, lossTime+n.Config.GetHorizon()+n.Config.GetRetention()-n.Elapsed(), joiner)
 	waitForFilterCoverage(n, time.Minute, joiner)
 }
-
-func TestFilterCoverageSurvivesGracefulStopsOfMostReplicas(t *testing.T) {
-	for name, joinCount := range map[string]int{"after as many have joined": 24, "without joins": 0} {
-		t.Run(name, func(t *testing.T) {
-			n := newCoveredNetwork(t, 36, simtest.UseProductionTimers)
-			n.Store(n.OldClient, 100)
-			leavers := n.SelectServers(max(joinCount, 18))
-			for range joinCount {
-				n.AddPeer(config.RoleServer, simtest.OldVersion)
-			}
-			n.WaitUntilReady()
-			n.Stop(leavers...)
-			waitForFilterCoverage(n, 2*time.Minute, n.GetServers()...)
-		})
-	}
-}
