@@ -198,6 +198,10 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		if a.addReceipt(equal, receipt); a.write.SendsOnlyLeases {
 			a.addLeaseReceipt(share, blindReceipt)
 		}
+		// The transfer settles the server by this receipt, and later attempts then count it for all its cells.
+		if e.receipt = receipt; len(equal)+len(different) < len(share) {
+			e.receipt = wire.Receipt{}
+		}
 		a.maxStoredCount = max(a.maxStoredCount, countStoredRecords(different, digests))
 		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {
 			a.push(e, different, digests)
