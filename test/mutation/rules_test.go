@@ -45,7 +45,7 @@ var ruleMutations = []ruleMutation{
 	{"the spread after a removal", "test/sim/recovery", staggeredTest, replacement{"internal/replication/rebalance/spread.go", "rb.listSpreadTargets(compared)", "nil"}},
 	{"the push of waiting replicas", "test/sim/recovery", staggeredTest, replacement{"internal/replication/rebalance/spread.go", "rb.listSpreadTargets(pushed)", "nil"}},
 	{"the incarnation of a copier", "test/sim/recovery", "TestCopyNeedsTheLastListedHolder", replacement{"internal/replication/recovery/copy.go", "!c.recoverer.Member.GetKeysIn(past).IsEmpty()", "true"}},
-	{"urgent copies", "test/sim/recovery", "TestCopyDelayFollowsTheCoveringReplicas", replacement{"internal/replication/recovery/deferral.go", "!urgent.IsEmpty()", "false"}},
+	{"urgent copies", "test/sim/recovery", "TestCopyDelayFollowsTheCoveringReplicas", replacement{"internal/replication/recovery/deferral.go", "deferred.keys.Intersect(safeKeys)", "deferred.keys.Intersect(safeKeys.Union(deferred.keys))"}},
 	{"the symbols of leases", "test/sim/recovery", "TestComparisonCarriesALaterExpiry", replacement{"internal/replication/reconcile/symbols.go", "v.leases.Add(symbol)", "v.leases.Add(symbol) && false"}},
 	{"F witnesses of a streamed entry", "test/sim/recovery", "TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt", replacement{"internal/replication/reconcile/witnesses.go", "GetSourceQuorum() - 1", "GetSourceQuorum() - 2"}},
 	{"the comparison after a lease has moved", "test/sim/recovery", "TestCopyRestoresAnEntryThatExpiresBeforeItsRenewalArrives", replacement{"internal/replication/reconcile/difference.go", "d.minExpiry <= now", "false"}},
