@@ -105,7 +105,17 @@ func (s *Selection) scanRanges(bounds Range) iter.Seq[Range] {
 	const shift = 64 - BitCount
 	return func(yield func(Range) bool) {
 		for words := range s.Keys.ScanWordRanges(uint64(bounds.First)<<shift, uint64(bounds.Last)<<shift, BitCount) {
-			if !yield(Range{Fingerprint(words.First >> shift), Fingerprint(words.Last >> shift)}) {
+			selected, isContinued := Range{Fingerprint(words.First >> shift), Fingerprint(words.Last >> shift)}, true
+			if words.IsPartial {
+				s.Filter.Scan(selected.First, selected.Last, s.Cutoff, func(entry Entry) bool {
+					hasAny, _ := s.Keys.ClassifyWord(uint64(entry.Fingerprint)<<shift, BitCount)
+					isContinued = !hasAny || yield(Range{entry.Fingerprint, entry.Fingerprint})
+					return isContinued
+				})
+			} else {
+				isContinued = yield(selected)
+			}
+			if !isContinued {
 				return
 			}
 		}

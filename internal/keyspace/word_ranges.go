@@ -12,25 +12,37 @@ type WordRange struct {
 	IsPartial bool
 }
 
-// ScanWordRanges yields, in ascending order, the parts of the range from first to last that have positions
-// of s. It resolves s to bitCount bits, at most 64, so only a range of a prefix of that length is partial.
+// maxWordSplitCount bounds the work of ScanWordRanges, since a set of n nodes can have 2^n ranges.
+const maxWordSplitCount = 1024
+
+// ScanWordRanges yields, in ascending order, the parts of the range from first to last that have positions of s.
+// It resolves s to at most bitCount bits, up to 64. A partial range is a prefix of that length, or a wider one if
+// s has too many ranges. The caller must then classify its own items in that range.
 func (s Set) ScanWordRanges(first, last uint64, bitCount int) iter.Seq[WordRange] {
 	return func(yield func(WordRange) bool) {
-		s.visitWordRanges(0, 0, WordRange{First: first, Last: last}, bitCount, yield)
+		scan := wordScan{keys: s, bounds: WordRange{First: first, Last: last}, bitCount: bitCount}
+		scan.visitPrefix(0, 0, yield)
 	}
 }
 
-// visitWordRanges handles the prefix of the highest length bits of word.
-func (s Set) visitWordRanges(word uint64, length int, bounds WordRange, bitCount int, yield func(WordRange) bool) (isContinued bool) {
-	first, last := max(word, bounds.First), min(word|math.MaxUint64>>length, bounds.Last)
+type wordScan struct {
+	keys                 Set
+	bounds               WordRange
+	bitCount, splitCount int
+}
+
+// visitPrefix handles the prefix of the highest length bits of word.
+func (w *wordScan) visitPrefix(word uint64, length int, yield func(WordRange) bool) (isContinued bool) {
+	first, last := max(word, w.bounds.First), min(word|math.MaxUint64>>length, w.bounds.Last)
 	if first > last {
 		return true
 	}
-	switch hasAny, hasAll := s.ClassifyWord(word, length); {
+	switch hasAny, hasAll := w.keys.ClassifyWord(word, length); {
 	case !hasAny:
 		return true
-	case hasAll || length == bitCount:
+	case hasAll || length == w.bitCount || w.splitCount == maxWordSplitCount:
 		return yield(WordRange{first, last, !hasAll})
 	}
-	return s.visitWordRanges(word, length+1, bounds, bitCount, yield) && s.visitWordRanges(word|1<<(63-length), length+1, bounds, bitCount, yield)
+	w.splitCount++
+	return w.visitPrefix(word, length+1, yield) && w.visitPrefix(word|1<<(63-length), length+1, yield)
 }

@@ -2,10 +2,12 @@ package keyspace_test
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/keyspace/keyspacetest"
 )
 
 func TestWordRangesAgreeWithClassify(t *testing.T) {
@@ -36,5 +38,19 @@ func TestWordRangesAgreeWithClassify(t *testing.T) {
 				t.Fatalf("the ranges %v of %v from %x to %x misplace %x", ranges, keys, first, last, word)
 			}
 		}
+	}
+}
+
+func TestSetThatDividesEveryWordHasFewRanges(t *testing.T) {
+	var next uint64
+	rangeCount := 0
+	for found := range keyspacetest.NewPairSet(0).ScanWordRanges(0, math.MaxUint64, 64) {
+		if rangeCount++; rangeCount > 2000 || found.First != next || !found.IsPartial {
+			t.Fatalf("range %d is %v, expected at most 2000 partial ones without a gap", rangeCount, found)
+		}
+		next = found.Last + 1
+	}
+	if rangeCount == 0 || next != 0 {
+		t.Errorf("%d ranges end before the word %x", rangeCount, next)
 	}
 }

@@ -183,6 +183,12 @@ type statement struct {
 func (c *confirmation) newStatement(keys keyspace.Set) statement {
 	local, indexes := acquireInventory(newNamer(c.request.Salt), 2*len(c.batch.Offsets)), make([]int, 0, len(c.records))
 	defer local.release()
+	addEntries := func(first, end int) {
+		local.addBatch(&store.FingerprintBatch{Offsets: c.batch.Offsets[first:end], Fingerprints: c.batch.Fingerprints[first:end], Leases: c.batch.Leases[first:end]})
+		for index := first; index < min(end, len(c.records)); index++ {
+			indexes = append(indexes, index)
+		}
+	}
 	// The records and the local entries each ascend.
 	for _, run := range [][2]int{{0, len(c.records)}, {len(c.records), len(c.batch.Offsets)}} {
 		offsets := c.batch.Offsets[:run[1]]
@@ -190,9 +196,14 @@ func (c *confirmation) newStatement(keys keyspace.Set) statement {
 			first, _ := slices.BinarySearch(offsets[run[0]:], selected.First)
 			first += run[0]
 			end := first + sort.Search(len(offsets)-first, func(i int) bool { return offsets[first+i] > selected.Last })
-			local.addBatch(&store.FingerprintBatch{Offsets: offsets[first:end], Fingerprints: c.batch.Fingerprints[first:end], Leases: c.batch.Leases[first:end]})
-			for index := first; index < min(end, len(c.records)); index++ {
-				indexes = append(indexes, index)
+			if !selected.IsPartial {
+				addEntries(first, end)
+				continue
+			}
+			for index := first; index < end; index++ {
+				if hasAny, _ := keys.ClassifyWord(offsets[index], 8*offsetSize); hasAny {
+					addEntries(index, index+1)
+				}
 			}
 		}
 	}

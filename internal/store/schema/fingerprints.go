@@ -10,20 +10,20 @@ import (
 
 // ScanFingerprints implements store.Records.
 func (r *Records) ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff int64, visit func(*store.FingerprintBatch)) error {
-	var dividedOffsets []uint64
+	var partialRanges []keyspace.WordRange
 	err := r.indexed.View(func(kv.Reader) {
 		scan := r.indexed.index.NewFingerprintScan(cutoff)
 		defer scan.Close()
 		for offsets := range keys.ScanWordRanges(first, last, 64) {
 			if offsets.IsPartial {
-				dividedOffsets = append(dividedOffsets, offsets.First)
+				partialRanges = append(partialRanges, offsets)
 			} else {
 				scan.VisitRange(offsets.First, offsets.Last, visit)
 			}
 		}
 	})
-	for _, offset := range dividedOffsets {
-		err = cmp.Or(err, r.ScanIndex(keys, offset, offset, cutoff, func(entries []store.IndexEntry) bool {
+	for _, offsets := range partialRanges {
+		err = cmp.Or(err, r.ScanIndex(keys, offsets.First, offsets.Last, cutoff, func(entries []store.IndexEntry) bool {
 			visit(store.NewFingerprintBatch(entries))
 			return true
 		}))
