@@ -119,15 +119,24 @@ func (r *Router) recordJoin(s *space, hasSucceeded bool) {
 }
 
 // joinByReferrals builds the table of a client, which has no use for its own neighbors.
-// It spares the key agreements of a walk, unless the table stays small or has no near server.
+// It spares the key agreements of a walk, unless the table stays small or no seed is near.
 func (r *Router) joinByReferrals(s *space, done func()) {
 	r.fill(s, 1, func() {
-		if r.isSmall(s) || r.needsNearServer() {
+		if r.isSmall(s) {
 			r.joinByWalk(s, done)
 			return
 		}
-		r.recordJoin(s, true)
-		r.fill(s, maxFillPassCount-1, done)
+		if r.recordJoin(s, true); !r.needsNearServer() {
+			r.fill(s, maxFillPassCount-1, done)
+			return
+		}
+		r.AfterFunc(r.Network.RequestTimeout/2, func() { // the seeds of this refresh are being probed
+			if r.needsNearServer() && s.version == keyspace.BaseVersion {
+				r.joinByWalk(s, done)
+			} else {
+				r.fill(s, maxFillPassCount-1, done)
+			}
+		})
 	})
 }
 

@@ -23,7 +23,7 @@ const (
 func (r *Router) selectSeedCount(s *space) int {
 	switch {
 	case len(r.upkeep.tasks) >= maxSeedCount: // congestion has delayed earlier probes
-	case s.refresh.isWaitingForSeed && s.table.getLiveCount() > 0 && !r.joinsByWalk(s): // the other seeds are about to reply
+	case s.refresh.isWaitingForSeed && s.table.getLiveCount() > 0 && !r.joinsByWalk(s) && (r.hasRacedCoordinators || !r.needsNearServer()): // enough seeds have been probed
 	case r.isSmall(s) || s.refresh.needsSeeds || r.needsNearServer():
 		return maxSeedCount
 	case s.refresh.interval == r.Network.RefreshInterval:
