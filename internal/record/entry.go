@@ -163,14 +163,22 @@ func NewUnleasedBatch(records []Record) Batch {
 	return batch
 }
 
-// CollectLeases returns the distinct leases of records.
-func CollectLeases(records []Record) (leases []*Lease) {
-	seen := map[LeaseID]bool{}
-	for i := range records {
-		if lease := records[i].Lease; !seen[lease.ID()] {
-			seen[lease.ID()] = true
-			leases = append(leases, lease)
+// CollectLeases returns the distinct leases of records, and then those of others.
+func CollectLeases(records []Record, others ...*Lease) (leases []*Lease) {
+	// A faulty provider can sign several leases with one sequence number.
+	seen := map[LeaseID][]*Lease{}
+	add := func(lease *Lease) {
+		if !slices.ContainsFunc(seen[lease.ID()], func(other *Lease) bool {
+			return lease == other || lease.Signature == other.Signature && lease.Expiry == other.Expiry && slices.Equal(lease.Serials, other.Serials)
+		}) {
+			seen[lease.ID()], leases = append(seen[lease.ID()], lease), append(leases, lease)
 		}
+	}
+	for i := range records {
+		add(records[i].Lease)
+	}
+	for _, lease := range others {
+		add(lease)
 	}
 	return leases
 }

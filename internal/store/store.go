@@ -108,6 +108,8 @@ type Records interface {
 	ScanProviderIndex(provider identity.PeerID, first, last uint64, visit func(*IndexEntry) bool) error
 	// ReadIndexed is Scan for the records that have the Offset, Provider, Serial and Fingerprint of one of entries.
 	ReadIndexed(entries []IndexEntry, cutoff int64, visit func(*record.Record) bool) error
+	// ReadLeases returns the lease that each of entries has now, if any, in no order, and reads no entry.
+	ReadLeases(entries []IndexEntry) ([]*record.Lease, error)
 	// Replace gives each stored entry that has the ID of one of records the tag and the signature of that record.
 	Replace(records []record.Record) error
 	// DeleteIndexed removes the entries that ReadIndexed would find, with or without a lease.

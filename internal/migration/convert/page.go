@@ -190,7 +190,7 @@ func (r *pageReader) addReply(reply *wire.ReconcileReply, done func(isRead bool)
 	var defect error
 	r.router.Offload(func() {
 		if records, defect = validator.ParseCopies(&reply.Batch); defect == nil && len(records) > 0 {
-			end = append(new(records[len(records)-1].ID())[:], 0)
+			end = slices.Concat(new(records[len(records)-1].ID())[:], []byte{0})
 			records, defect = validator.RemoveLate(validator.RemoveInvalidClaims(records))
 		}
 	}, func() {

@@ -59,8 +59,8 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 	if rc.FillDeadlines(a.page); request.IsStream && request.Selection == nil {
 		reply.Batch, reply.References = record.NewUnleasedBatch(a.page), newLeaseReferences(a.leaseSymbols[:len(a.page)])
 	} else {
-		reply.Batch = record.NewBatch(a.page)
-		reply.Batch.Leases = appendOtherLeases(reply.Batch.Leases, leases)
+		reply.Batch = record.NewUnleasedBatch(a.page)
+		reply.Batch.Leases = record.CollectLeases(a.page, leases...)
 	}
 	return err
 }
@@ -167,21 +167,11 @@ func (a *answer) selectEntry(entry *store.IndexEntry, symbol uint64) {
 func (a *answer) readSelected() (leases []*record.Lease, isTruncated bool, err error) {
 	leaseCount := min(len(a.leaseUsers), a.pageSize)
 	entryCount := min(len(a.selectedEntries), a.pageSize-leaseCount)
-	users, err := a.local.readRecords(a.leaseUsers[:leaseCount])
+	if leaseCount > 0 {
+		leases, err = a.local.records.ReadLeases(a.leaseUsers[:leaseCount])
+	}
 	if err == nil {
 		a.page, err = a.local.readRecords(a.selectedEntries[:entryCount])
 	}
-	return record.CollectLeases(users), leaseCount+entryCount < len(a.leaseUsers)+len(a.selectedEntries), err
-}
-
-// appendOtherLeases adds those of added that leases lacks.
-func appendOtherLeases(leases, added []*record.Lease) []*record.Lease {
-	if len(added) == 0 {
-		return leases
-	}
-	isPresent := make(map[record.LeaseID]bool, len(leases))
-	for _, lease := range leases {
-		isPresent[lease.ID()] = true
-	}
-	return append(leases, slices.DeleteFunc(added, func(lease *record.Lease) bool { return isPresent[lease.ID()] })...)
+	return leases, leaseCount+entryCount < len(a.leaseUsers)+len(a.selectedEntries), err
 }

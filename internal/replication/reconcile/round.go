@@ -117,10 +117,14 @@ func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err erro
 	if d.stage == stageLeasesMoved && !d.needsRecheck(r.now) {
 		return true, nil
 	}
-	local, err := s.Local.takeInventory(d.bounds, r.namer, 0)
+	symbolCount := 0
+	if d.stage == stageDecoded {
+		symbolCount = d.localCount + min(d.remote.Leases.Count, d.localCount) + 1
+	}
+	local, err := s.Local.takeInventory(d.bounds, r.namer, symbolCount)
 	defer func() { local.release() }()
 	// Most ranges have become equal, and a second scan costs less than the memory for their symbols.
-	if digest := local.digest; err == nil && digest != d.remote && (d.sketch != nil || d.stage == stageDecoded) {
+	if digest := local.digest; err == nil && digest != d.remote && d.sketch != nil {
 		local.release()
 		local, err = s.Local.takeSymbols(d.bounds, r.namer, digest)
 	}

@@ -26,6 +26,14 @@ func requireIndex(t *testing.T, records store.Records, keys keyspace.Set, cutoff
 	if err != nil || !slices.Equal(found, expected) {
 		t.Fatalf("the index has %d entries at cutoff %d with error %v, expected the %d of a scan", len(found), cutoff, err, len(expected))
 	}
+	leases, err := records.ReadLeases(found)
+	if err != nil || slices.ContainsFunc(found, func(entry store.IndexEntry) bool {
+		return !slices.ContainsFunc(leases, func(lease *record.Lease) bool {
+			return lease.Expiry == entry.Expiry && lease.ComputeDigest() == entry.LeaseDigest
+		})
+	}) {
+		t.Fatalf("ReadLeases returned %d leases and the error %v, expected that of each of %d entries", len(leases), err, len(found))
+	}
 	foundEntries, foundLeases, expectedEntries, expectedLeases := map[[2]uint64]int{}, map[store.IndexedLease]bool{}, map[[2]uint64]int{}, map[store.IndexedLease]bool{}
 	addBatch := func(batch *store.FingerprintBatch, entries map[[2]uint64]int, leases map[store.IndexedLease]bool) {
 		for i, offset := range batch.Offsets {

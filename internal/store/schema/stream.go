@@ -2,6 +2,9 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -43,6 +46,24 @@ func (r *Records) ScanUnleased(bounds record.Range, cutoff int64, visit func(*st
 			}
 		}
 	})
+}
+
+// ReadLeases implements store.Records. It reads them in the order of their rows.
+func (r *Records) ReadLeases(entries []store.IndexEntry) (found []*record.Lease, err error) {
+	entries = slices.SortedFunc(slices.Values(entries), func(a, b store.IndexEntry) int {
+		return cmp.Or(bytes.Compare(a.Provider[:], b.Provider[:]), cmp.Compare(a.Serial, b.Serial))
+	})
+	err = r.view(func(leases *leaseReader) {
+		var id entryID
+		for i := range entries {
+			binary.BigEndian.PutUint64(id[:], entries[i].Offset)
+			binary.BigEndian.AppendUint64(append(id[:positionSize], entries[i].Provider[:]...), entries[i].Serial)
+			if lease := leases.findLease(&id); lease != nil {
+				found = append(found, lease)
+			}
+		}
+	})
+	return found, err
 }
 
 // noLease gives a record a zero provider.

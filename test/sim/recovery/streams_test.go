@@ -228,6 +228,26 @@ func TestInvalidClaimOnThreeHoldersBlocksNothing(t *testing.T) {
 	}
 }
 
+func TestLeasesWithOneSequenceNumberBlockNoCopy(t *testing.T) {
+	for _, recordCount := range []int{20, 3000} {
+		t.Run(fmt.Sprint(recordCount, " records"), func(t *testing.T) {
+			n, servers := newUnrepairedNetwork(t)
+			provider := newSigner(n, 0)
+			records := provider.newRecords(n.NewContents(recordCount), n.Now().Add(simtest.RecordLifetime))
+			for half := range slices.Chunk(records, recordCount/2) {
+				lease := *half[0].Lease
+				lease.Serials = []record.SerialRange{{First: half[0].Entry.Claim.Serial, Last: half[len(half)-1].Entry.Claim.Serial}}
+				lease.Sign(n.Config.ID, provider.key)
+				for i := range half {
+					half[i].Lease = &lease
+				}
+			}
+			putCopies(n, servers, records)
+			expectEntryCount(n, joinAndCatchUp(n), recordCount)
+		})
+	}
+}
+
 func TestPushReplacesAnInvalidClaimWithTheValidOne(t *testing.T) {
 	n, servers := newUnrepairedNetwork(t)
 	records := newSigner(n, 0).newRecords(n.NewContents(100), n.Now().Add(simtest.RecordLifetime))
