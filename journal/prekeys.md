@@ -22,7 +22,7 @@ The 20 key agreements take 700 µs in each case. So the coordinators' list would
 
 The implicit certificate was a point R, for the public key R + h·A and the private key r + h·a. Nobody but the owner can know that private key, so a forgery looked harmless. A model that reviewed the packet showed the flaw: a faulty referrer chooses r, hands out R for an honest server, and records the request. The lookup succeeds through the fallback. Whoever steals a later opens that request, which is bug 22. Forward secrecy needs proof that the owner has drawn the key, and that is a signature. `TestNothingIsEncryptedToAPlantedPrekey` checks it.
 
-With 101 B, idle upkeep rose to 65 B/s a server. Servers probe few of the contacts that they ask for, so those come without prekeys, which gives 30 B/s.
+With 101 B, idle upkeep rose to 65 B/s a server. Servers probe few of the contacts that they ask for, so those come without prekeys, which gives 30 B/s. An exact walk got the same 20 prekeys from 20 servers, which filled a slow link: 226 kB instead of 87 in `TestReaderGetsPagesThatOutlastARequestTimeout`. It now asks only its closest candidate for them.
 
 ## The session
 

@@ -50,7 +50,7 @@ func (r *Router) AnswerQuery(from netip.AddrPort, query *wire.Query, reply *wire
 	reply.Contacts = make([]wire.Referral, len(selected))
 	for i, e := range selected {
 		reply.Contacts[i] = wire.Referral{Contact: e.contact, RoundTrip: wire.NewRoundTrip(e.roundTrip)}
-		if query.NeedsContactPrekeys() {
+		if query.NeedsContactPrekeys {
 			reply.Contacts[i].Prekey = r.findSharedPrekey(e.contact.Endpoint.ID, now)
 		}
 	}

@@ -50,6 +50,7 @@ func (r *Router) findSource(s *space, prefix keyspace.Prefix) (source *entry, mi
 // askNearest asks source for its fastest contacts under prefix.
 func (r *Router) askNearest(s *space, source *entry, prefix keyspace.Prefix, maxRoundTrip time.Duration, done func(*Reply)) {
 	query := &Query{Query: wire.Query{Context: r.Directory.NewContext(s.version, nil, nil), Prefix: prefix, NeedsContacts: true, Selection: wire.SelectNearest}}
+	query.NeedsContactPrekeys = !r.isServer() // a server probes few of them, and is in no hurry
 	if maxRoundTrip > 0 {
 		query.MaxRoundTrip = wire.NewRoundTrip(maxRoundTrip)
 	}

@@ -193,7 +193,8 @@ func (w *Walk) sendQuery(c *candidate) {
 	r, options := w.router, &w.options
 	query := r.NewQuery(options.Version, options.Target)
 	query.Prefix = keyspace.NewPrefix(options.Target, max(query.Prefix.Len(), w.minPrefixLength))
-	query.NeedsContacts = true
+	// The servers near the target name the same contacts, so one list of prekeys is enough.
+	query.NeedsContacts, query.NeedsContactPrekeys = true, w.approach != nil || c == w.candidates[0]
 	hedgeDelay := r.GetHedgeDelay()
 	if w.approach != nil {
 		query.Selection, hedgeDelay = wire.SelectNextHops, w.approach.getOverdueDelay(r, c.endpoint)

@@ -129,8 +129,9 @@ type Query struct {
 	NeedsView          bool
 	// TimestampRequest may be nil.
 	TimestampRequest *TimestampRequest
-	NeedsPrekey      bool
-	Selection        ContactSelection
+	// NeedsPrekey asks for that of the server, and NeedsContactPrekeys for those of the contacts.
+	NeedsPrekey, NeedsContactPrekeys bool
+	Selection                        ContactSelection
 	// MaxRoundTrip limits SelectNearest, unless it is 0.
 	MaxRoundTrip RoundTrip
 	Read         *Read
@@ -147,7 +148,7 @@ func (m *Query) Code(c *codec.Codec) {
 		codec.Uint(c, &m.SenderPrekeyExpiry)
 	}
 	needsTimestamp := m.TimestampRequest != nil
-	c.Flags(&m.NeedsContacts, &m.NeedsView, &needsTimestamp, &m.NeedsPrekey)
+	c.Flags(&m.NeedsContacts, &m.NeedsView, &needsTimestamp, &m.NeedsPrekey, &m.NeedsContactPrekeys)
 	codeFlagged(c, needsTimestamp, &m.TimestampRequest)
 	codec.Uint(c, &m.Selection)
 	m.MaxRoundTrip.Code(c)
@@ -155,9 +156,6 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Priority)
 	codec.Optional(c, &m.Process)
 }
-
-// NeedsContactPrekeys is false for the upkeep of a server, which probes few of the contacts and is in no hurry.
-func (m *Query) NeedsContactPrekeys() bool { return m.Sender == nil || m.Selection == SelectNextHops }
 
 // GetExpectedReplySize estimates the encoded reply to an anonymous request, so
 // that the transport can pad a first request enough to be answered at once.
@@ -169,7 +167,7 @@ func GetExpectedReplySize(request Message, groupsSize int) int {
 		return MaxContactCount * endpointSize
 	}
 	size, contactSize := headerSize, endpointSize
-	if query.NeedsContactPrekeys() {
+	if query.NeedsContactPrekeys {
 		contactSize += prekeySize
 	}
 	if query.NeedsPrekey {
