@@ -49,7 +49,7 @@ var mutations = []mutation{
 		{"internal/migration/planner.go", "if p.isResumeRequested && input.phase < NewOnly {", "if target < NewOnly && !input.isStopDue {"},
 	}},
 	{"the signatures of a policy timestamp", "false-lease-one", checker.RuleMultihashLeaked, []replacement{
-		{"internal/membership/timestamps.go", "t.unverified.IsAuthentic(t.directory.network.ID, t.directory.network.Coordinators)", "true"},
+		{"internal/membership/timestamps.go", "t.unverified.IsAuthentic(t.directory.network.GetHistoryID(), t.directory.network.Coordinators)", "true"},
 	}},
 	{"the expiry of a policy timestamp", "false-lease-three", checker.RuleMultihashLeaked, []replacement{
 		{"internal/policy/timestamp.go", "Add(t.Lifetime)", "Add(time.Hour)"},
