@@ -77,6 +77,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [A limiter that refuses only a lasting excess](limiter.md)
 - [A cold start beyond the cores](cold-start.md)
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
+- [One budget for background work](background-budget.md)
 - [Why `scale.json` collapsed](scale-collapse.md)
 
 ## Interfaces

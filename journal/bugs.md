@@ -309,4 +309,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [303](bug-303-saturated-waves-got-worse.md) | upgrade waves on saturated cores fail worse than at `9970e67` | fixed |
 | [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | fixed |
 | [305](bug-305-push-without-a-credential.md) | a refused push was not repeated with the credential | fixed |
+| [306](bug-306-history-calls-never-end.md) | servers asked the coordinators about former keys until the horizon | fixed |
 | [308](bug-308-leases-with-one-sequence.md) | two leases with one sequence number blocked every copy | fixed |

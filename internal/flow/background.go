@@ -92,10 +92,11 @@ func (b *BackgroundBudget) EndWork(now time.Duration) {
 	b.runningCount--
 }
 
-// GetPause returns the idle time after which the work so far is within the share.
+// GetPause returns the idle time after which the work so far is within the share. It is
+// in whole milliseconds, since a wait of nanoseconds would repay nothing, and be repeated.
 func (b *BackgroundBudget) GetPause(now time.Duration) time.Duration {
 	b.advance(now)
-	return time.Duration(float64(b.debt) / b.GetShare(now))
+	return time.Duration(float64(b.debt) / b.GetShare(now)).Truncate(time.Millisecond)
 }
 
 func (b *BackgroundBudget) advance(now time.Duration) {

@@ -105,3 +105,22 @@ func TestHandoffWaitsUntilReadsArePrompt(t *testing.T) {
 		t.Error("no handoff call within a minute of the last late read")
 	}
 }
+
+// The servers have probed each other for the first joiner, so the second needs only its own probes.
+func TestLaterHandoffProbesOnlyTheNewReplica(t *testing.T) {
+	n := simtest.NewSettledNetwork(t, 20)
+	n.Store(n.OldClient, 1000)
+	var probeCounts [2]int
+	for index := range probeCounts {
+		n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+			if request, isReconcile := message.(*wire.Reconcile); isReconcile && request.Purpose == wire.PurposeHandoff && len(request.Parts) == 0 {
+				probeCounts[index]++
+			}
+		}
+		n.AddPeer(config.RoleServer, simtest.OldVersion)
+		n.Run(time.Minute)
+	}
+	if probeCounts[1] == 0 || probeCounts[1] > probeCounts[0]/3 {
+		t.Errorf("two joins caused %v probes, expected at most a third as many for the second", probeCounts)
+	}
+}
