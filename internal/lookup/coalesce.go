@@ -53,14 +53,14 @@ func (f *Finder) findShared(multihash []byte, options Options, done func(Result)
 		if last := batches[len(batches)-1]; last.lookup == nil {
 			b = last
 		} else {
-			delay = last.lookup.startTime + min(f.Router.GetHedgeDelay(), key.timeout)/spacingDivisor - now
+			delay = last.getSuccessorDelay()
 		}
 	}
 	if b == nil {
 		b = &batch{finder: f, key: key, createTime: now}
 		f.batches[key] = append(f.batches[key], b)
 		if delay > 0 {
-			b.stop = f.Router.AfterFunc(delay, b.start)
+			b.stop = f.Router.AfterFunc(delay, b.startWhenDue)
 		} else {
 			b.start()
 		}
@@ -77,6 +77,27 @@ func (f *Finder) findShared(multihash []byte, options Options, done func(Result)
 			b.remove()
 		}
 	}
+}
+
+// getSuccessorDelay returns the wait of the next batch of the key. Until a replica has answered,
+// another lookup would repeat the same requests, and that answer may end both batches.
+func (b *batch) getSuccessorDelay() time.Duration {
+	spacing, age := min(b.finder.Router.GetHedgeDelay(), b.key.timeout)/spacingDivisor, b.lookup.getAge()
+	if b.lookup.servedCount == 0 && age < b.key.timeout/spacingDivisor {
+		return min(spacing, b.key.timeout/spacingDivisor-age)
+	}
+	return spacing - age
+}
+
+func (b *batch) startWhenDue() {
+	batches := b.finder.batches[b.key]
+	if len(batches) > 1 && b.finder.Router.Uptime()-b.createTime < b.key.timeout/spacingDivisor {
+		if delay := batches[len(batches)-2].getSuccessorDelay(); delay > 0 {
+			b.stop = b.finder.Router.AfterFunc(delay, b.startWhenDue)
+			return
+		}
+	}
+	b.start()
 }
 
 func (b *batch) start() {
@@ -108,13 +129,14 @@ func (b *batch) emit(provider Provider) {
 // need also ends the other batches of the key: no later answer could add to it.
 func (b *batch) handleResult(result Result) {
 	ended, router := []*batch{b}, b.finder.Router
-	if len(result.Providers) >= b.key.limit && router.Uptime()-b.lookup.startTime <= router.GetHedgeDelay() {
-		b.finder.addHot(hotKey{b.key.multihash, b.key.limit}, result.Providers, b.lookup.startTime)
+	if len(result.Providers) >= b.key.limit && router.Uptime()-b.lookup.startTime <= max(router.GetHedgeDelay(), b.finder.getHotLifetime()) {
+		callCount := b.activeCount
 		for _, other := range b.finder.batches[b.key] {
 			if other != b && (other.lookup == nil || len(other.lookup.collector.emitted) == 0) {
-				ended = append(ended, other)
+				ended, callCount = append(ended, other), callCount+other.activeCount
 			}
 		}
+		b.finder.addHot(hotKey{b.key.multihash, b.key.limit}, result.Providers, b.lookup.startTime, callCount)
 	}
 	for _, other := range ended {
 		other.remove()

@@ -10,7 +10,7 @@ import (
 const (
 	// hotCacheSize bounds the keys whose popularity is tracked.
 	hotCacheSize = 1024
-	// minHotCount is the successive lookups that make a key hot. Other keys are never
+	// minHotCount is the successive calls that make a key hot. Other keys are never
 	// answered from the cache, where it would save little.
 	minHotCount = 3
 	// hotLifetimeDivisor keeps the lifetime well below RenewInterval, so that the
@@ -28,7 +28,7 @@ type hotEntry struct {
 	providers      []Provider
 	startTime      time.Duration
 	policySequence uint64
-	// lookupCount is the results in a row that were at most two lifetimes apart.
+	// lookupCount is the calls of the results in a row that were at most two lifetimes apart.
 	lookupCount int
 }
 
@@ -36,12 +36,12 @@ func (f *Finder) getHotLifetime() time.Duration {
 	return f.Router.Network.RenewInterval / hotLifetimeDivisor
 }
 
-// addHot notes the providers of a lookup that began at startTime and reached the limit.
-func (f *Finder) addHot(key hotKey, providers []Provider, startTime time.Duration) {
+// addHot notes the providers of a lookup that began at startTime and reached the limit for callCount calls.
+func (f *Finder) addHot(key hotKey, providers []Provider, startTime time.Duration, callCount int) {
 	if f.hot == nil {
 		f.hot, _ = simplelru.NewLRU[hotKey, hotEntry](hotCacheSize, nil) // the size is positive
 	}
-	added := hotEntry{providers, startTime, f.Router.Directory.GetPolicy().Sequence, 1}
+	added := hotEntry{providers, startTime, f.Router.Directory.GetPolicy().Sequence, callCount}
 	if previous, exists := f.hot.Peek(key); exists && startTime-previous.startTime <= 2*f.getHotLifetime() {
 		added.lookupCount += previous.lookupCount
 	}

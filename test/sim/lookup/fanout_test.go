@@ -1,11 +1,14 @@
 package lookup_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -72,5 +75,31 @@ func TestBusyReaderFindsARecordWhoseNearestReplicaHasCrashed(t *testing.T) {
 	startTime := n.Elapsed()
 	if n.ExpectOutcome(n.OldClient, stored[0], lookup.Found); n.Elapsed()-startTime > 150*time.Millisecond {
 		t.Errorf("the lookup took %v, expected a few round trips of 30 ms", n.Elapsed()-startTime)
+	}
+}
+
+// The replies are far later than the reader expects, as when a whole crowd starts at once.
+func TestCrowdOfCallsWaitsForALateFirstReply(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLeases)
+	content := n.Store(n.OldClient, 1)[0]
+	n.ExpectNotFound(n.NewContents(3), n.OldClient)
+	n.DelayLinks(n.OldClient, 100*time.Millisecond)
+	foundCount, requestCount, lookups := 0, 0, map[*atomic.Bool]bool{}
+	n.ObserveCall = func(_ wire.Message, options host.CallOptions) {
+		if options.IsAbandoned != nil { // each lookup has its own
+			lookups[options.IsAbandoned] = true
+		}
+	}
+	const callCount = 40
+	for range callCount {
+		n.OldClient.Peer.Find(content, lookup.Options{Limit: 1}, func(result lookup.Result) {
+			if requestCount += result.RequestCount; result.Outcome == lookup.Found {
+				foundCount++
+			}
+		})
+		n.Run(20 * time.Millisecond)
+	}
+	if foundCount != callCount || len(lookups) != 1 {
+		t.Errorf("%d of %d calls were found by %d lookups with %d requests, expected all by 1", foundCount, callCount, len(lookups), requestCount)
 	}
 }
