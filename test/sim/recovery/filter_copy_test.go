@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -270,4 +271,26 @@ func TestFilterGapOutlastsAWaiverAndEveryDeadline(t *testing.T) {
 	n.MustExecute(policy.CommandWaive)
 	expectFilterGapFor(n, lossTime+n.Config.GetHorizon()+n.Config.GetRetention()-n.Elapsed(), joiner)
 	waitForFilterCoverage(n, time.Minute, joiner)
+}
+
+func TestFilterCoverageSurvivesGracefulStopsOfMostReplicas(t *testing.T) {
+	for name, joinCount := range map[string]int{"after as many have joined": 24, "without joins": 0} {
+		t.Run(name, func(t *testing.T) {
+			n := newCoveredNetwork(t, 36, simtest.UseProductionTimers)
+			n.Store(n.OldClient, 100)
+			leavers := n.SelectServers(max(joinCount, 18))
+			for range joinCount {
+				n.AddPeer(config.RoleServer, simtest.OldVersion)
+			}
+			n.WaitUntilReady()
+			n.Stop(leavers...)
+			isCovered := n.WaitUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(n.GetServers(), hasFilterGap) })
+			n.ExpectAbsent(n.NewContents(20), n.OldClient)
+			knownbug.ExpectFailure(t, 309, func(t testing.TB) {
+				if !isCovered {
+					t.Error("a filter has a gap 2 minutes after the stops")
+				}
+			})
+		})
+	}
 }
