@@ -46,3 +46,27 @@ Symbols are not cryptographic, so a source must not know the salt under which it
 - **Mispredicted branches made that scan slow.** A version without them took 8.1 to 8.6 ms for 665,000 entries against 7.4 to 9.4, in two runs each, and was dropped.
 - **The collector would not matter for a heap without pointers.** Pages in flight and the dictionary have many, and a server collected after every 12 MB. That was 40% of the joiner's CPU time.
 - **The first full-size run measured the copy.** Its deadlines were due, so all sources refreshed every key meanwhile.
+- **A set has about as many ranges as nodes.** The fast digests listed the ranges of a key set, and a faulty server's set of n nodes can have 2^n. `TestFaultySetsInRepliesCostBoundedMemory` exhausted the machine's memory. The list is now bounded, and the rest is classified by entry.
+
+## Measurements
+
+`BenchmarkCatchUp`, one run each, on 3 cores of a machine with a load average of 100 to 180, under `perf`. That about doubles CPU times: a lease took 33 µs to verify instead of 18.
+
+| State | Entries a keyspace | Join: µs and B a copy; s | Return: CPU s; MB |
+|---|---|---|---|
+| Before, without key filters and `perf` (`022b6e9b`) | 40,000 | 76; 227; 12 | 2.8; 3.9 |
+| Streams and sketches, with due deadlines (`444a5258`) | 665,000 | 139; 371; 69 | 35; 23 |
+| The same, with current deadlines | 200,000 | 74; 187; 13 | 6.0; 5.8 |
+| More garbage in a burst, offers by provider, and sketches of filters | 665,000 | 47; 180; 26 | 33; 18 |
+
+The changes of the last row were not measured one by one. In its return, the new keys had random deadlines, which defeats the filter's search among the latest expiries; the benchmark now gives them fresh ones. A server is ready no sooner than about 12 s after its start, since joining takes one lease.
+
+Of that join's 72 CPU seconds, the collector took 14, the joiner's store 15, digests of records 10, key filters 8, verifying leases 4, and reading leases at the sources 3. Claims took 0.3.
+
+## What remains
+
+- **Ingestion.** A streamed page still passes through Pebble's log, memtable and compactions, at about 10 µs a copy on those cores.
+- **Key filters** are 31 of a join's 180 B, and repeat the deadlines that the stream has carried. Records are 138.
+- **A returning server pushes** to 3 replicas until it is listed. It cannot pull meanwhile, so each of those sessions decodes the whole difference again.
+- **Leases recur in each part** of a split range, in its sketch and in its scan. Settling them once for the whole range would shrink both.
+- **Opening a full store** takes 2.7 CPU seconds, of a return's target of 4.
