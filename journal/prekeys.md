@@ -43,28 +43,40 @@ An attacker on the path can still hold back a lookup's 20 packets and deliver ea
 
 | | µs | Bytes on the wire |
 |---|---|---|
-| established session | 19 to 20 | 256 |
-| prekey | 183 to 216 | 311 |
-| handshake | 298 to 350 | 433 |
-| handshake and proof | 392 to 469 | 529 |
+| established session | 16, 19, 19 | 256 |
+| prekey | 155, 169, 282 | 311 |
+| handshake | 233, 247, 280 | 433 |
+| handshake and proof | 311, 323, 433 | 529 |
 
-In a session, 60% is system calls. With a prekey, 114 µs are the two agreements and the derivation, and about a tenth is the library's HMACs, which allocate.
+In a session, 60% is system calls. With a prekey, about three quarters are the two agreements and the signature check, and a tenth is the library's HMACs, which allocate. So a first contact costs about two thirds of a handshake, which was not enough for `scale.json`: with the implicit certificate, it still answered only 32 to 36% of its lookups at full size.
 
 - Noise expands three AES keys and uses one. Expanding lazily saves 5 of 24 kB of garbage a contact, and as much in a handshake; the time was lost in the noise.
 - Not built: one ephemeral key for a writer's handshakes, which would save about 5% of them. A proof by key agreement instead of a signature costs the same.
 
 ## Latency
 
-Simulated `lookup.json`, p50/p99 in ms, for new readers, with one run just before the change and one just after:
+Simulated `lookup.json`, p50/p99 in ms, for new readers, with one run of each commit. Other changes lie between the last two:
 
 | | Client, first provider | Its requests | Client, absent | Gateway, absent | Packets; bytes of the whole run |
 |---|---|---|---|---|---|
 | handshakes | 63/241 | 5.6 | 524/879 | 294/756 | 2.68 million; 514 MB |
-| prekeys | 33/142 | 2.9 | 285/483 | 270/441 | 2.49 million; 638 MB |
+| implicit certificates (`49b0764d`) | 33/142 | 2.9 | 285/483 | 270/441 | 2.49 million; 638 MB |
+| signatures (`57ceabae`) | 36/141 | 3.0 | 283/514 | 271/475 | 2.55 million; 594 MB |
 
 The added bytes are the prekeys of contacts and the padding of first requests. Most of that run is its start.
 
-Of 27,000 queries of warm clients, 0.5% had no prekey, mostly to servers that had crashed or just joined, and 0.2% needed a token because the reply was longer than expected. The slowest absent lookups take three round trips to other continents in series: a walk, the view and the reads.
+On real sockets, `9970e67` and `b506b4e6`, which had implicit certificates, ran alternately on an idle 32-core AMD EPYC with seeds 1 to 3. The scenario was `lookup.json` without gateways, with 32 s of 70 lookups/s and 7 cold ones a second, on 24 processes. Every answer was right. Signed prekeys have no such run.
+
+| New readers, p50/p99 in ms | `9970e67` | `b506b4e6` | Target |
+|---|---|---|---|
+| first provider | 65/220, 65/318, 64/217 | 38/144, 38/145, 38/144 | 40/150 |
+| its requests | 6.5, 7.0, 6.4 | 3.2, 3.4, 3.5 | 3.5 |
+| absent | 539/858, 539/991, 551/1,080 | 290/507, 290/518, 298/546 | 285/450, missed |
+| cold client | 521/1,313, 521/1,373, 521/1,111 | 228/631, 221/855, 224/678 | p99 700, missed once |
+
+Old readers got 39/147 with 3.6 to 4.0 requests, and 255 to 275 / 496 to 539 for absence.
+
+With implicit certificates, of 27,000 simulated queries of warm clients, 0.5% had no prekey, and 0.2% needed a token because the reply was longer than expected. The slowest absent lookups take three round trips to other continents in series: a walk, the view and the reads.
 
 ## Cold clients
 
