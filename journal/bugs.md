@@ -312,3 +312,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [306](bug-306-history-calls-never-end.md) | servers asked the coordinators about former keys until the horizon | fixed |
 | [308](bug-308-leases-with-one-sequence.md) | two leases with one sequence number blocked every copy | fixed |
 | [309](bug-309-mass-stop-leaves-filter-gaps.md) | a graceful stop of most replicas leaves gaps in the key filters | open |
+| [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |
