@@ -37,15 +37,30 @@ The first version had a row for each key, which an announce wrote twice. Memory 
 
 | Change | Before | After |
 |---|---|---|
-| Index, blind writes and one row an entry: bulk copy into empty stores, before intents | 31–33 µs, on another machine | 31 µs on the saturated one, of which verification was about 15 |
+| Index, blind writes and one row an entry: bulk copy into empty stores, before intents | 31–33 µs, on another machine | 31 µs on the saturated one |
 | Sampling, the same benchmark | 31 µs | 12 µs |
 | Scan of the index | 14 µs an entry | 0.007 µs with 10 providers |
-| Interpolation in sorted chunks, and one search for each change of the filter | 6 µs of searches a copy | 3 µs |
+| Interpolation in sorted chunks, and one search for each change of the filter | about 6 µs of searches a copy | about 3 µs |
 | Building the index by provider, and replaying the filter in sorted batches: opening a full store | 2.7 s | 1.6 s |
 | Read of one key after three turnovers, over that before them | 2.2 | 1.25 with the lease's digest in the index |
 | Read of 8 keys, likewise | 3.2 with the index | 1.1 with leases that stay packed |
 
-The last row was a wrong guess. I had taken the seek for the cost of a fragmented lease, but unpacking its 128 ranges and packing them again for the reply cost more. An unpacked lease also takes 2.3 kB, so the cache held few.
+The last row corrected a wrong guess. I had taken the seek for the cost of a fragmented lease, but unpacking its 128 ranges and packing them again for the reply cost more. An unpacked lease also takes 2.3 kB, so the cache held few.
+
+| Change | Before | After |
+|---|---|---|
+| Counters, and the last lease rows, kept between updates: reads of Pebble in calls of 5 | 39 µs a copy, beside the summaries | 4 µs |
+| Collecting after 10% of growth instead of 30%, 4 MiB less of block caches, and the smaller provider array: a starting full server | about 215 MB, with the first version of the comparison's inventories | about 170 MB |
+
+## Result
+
+[Performance](../docs/performance.md#bulk-announces) has three runs on an idle machine, alternating with `9970e67`. Bulk copies into empty stores meet the target of 15 µs. The third run of the new commit waited 57 s for its host's processors, and gave the worst figure of each stage in full stores.
+
+- **Full stores** take 17 to 18 µs in the other two runs. Here, a profile showed the filter, the collector and the index as the difference from empty ones.
+- **Calls of 5** are 1.1 to 1.7 times as costly as before. I had expected the store's savings to pay for the intent. But of 326 µs on the servers, the scheduler takes 82, the log 48, the watermark 40 and the transport 49, and the intent doubles each. The runtime's monitor thread, which polls during every fsync, is half of the scheduler's part.
+- **Memory** is 172 to 177 MB against a target of 160. About 100 MB are live: the filter 35, the index 45 and Pebble 14. The binary maps 26 and the runtime's tables 10. The rest is garbage and partly used spans.
+
+Untried remedies are a provider that gathers its small calls, and a filter of 5 or 6 bytes a key.
 
 ## Not built
 
