@@ -1,6 +1,6 @@
 # A model of the key filter
 
-This entry has the filter's rules, and the model in `lab/filtermodel` that checks them. [Another](key-filter.md) says where the product differs.
+This entry has the filter's rules, and the model in `lab/filtermodel` that checks them. Two others say where the product's [reads](key-filter.md) and [writes](intents.md) differ. The model has since followed the latter: K is 2.5 H, and a claim that outlives its deadline is kept and copied. The counts below predate that.
 
 ## The problem
 

@@ -72,6 +72,11 @@ var ruleMutations = []ruleMutation{
 	{"the deadlines of copies", "test/sim/announce", "TestRepairCarriesDeadlines", replacement{"internal/replication/replica/deadlines.go", "for i := range records {", "for i := range records[:0] {"}},
 	{"the deadline of earlier releases' claims", "test/sim/announce", "TestClaimsOfAnEarlierReleaseLastUntilTheNetworksDeadline", replacement{"internal/replication/replica/deadlines.go", "rp.Member.GetMinDeadline()", "0"}},
 	{"the intent of a conversion", "test/sim/migration", "TestConversionIsAFirstAnnounceInV2", replacement{"internal/announce/writer/deadlines.go", "len(indexes) == 0 || ", "len(indexes) == 0 || w.Credential != nil || "}},
+	{"the spares of an intent", "test/sim/announce", "TestBulkIntentAsksItsSparesBeforeAnyTimeout", replacement{"internal/announce/writer/intent_page.go", "p.unbuiltCount == 0 && len(p.spares) > 0", "false"}},
+	{"the grant of an intent", "test/sim/announce", "TestBulkIntentAsksFewReplicasAndStandsForTheReserve", replacement{"internal/announce/writer/push.go", "a.intent.hasGrant(e.server.ID)", "false"}},
+	{"the longer timeouts of intents", "test/sim/announce", "TestIntentOutlastsRepliesThatTakeTwoRequestTimeouts", replacement{"internal/announce/writer/intent_page.go", "maxTimeoutFactor = 3", "maxTimeoutFactor = 1"}},
+	{"the deadline of a write of leases alone", "test/sim/announce", "TestWriteOfLeasesAloneIsNotConfirmedBeyondTheDeadline", replacement{"internal/announce/writer/attempt.go", "if e.receipt = receipt; ", "if "}},
+	{"the authority beside a dormant claim", "test/sim/announce", "TestDormantClaimsDenyNoOtherKeyItsAbsence", replacement{"internal/replication/readpath/dormancy.go", "keyfilter.NewFingerprint(position).GetPrefix().Set()", "keyfilter.NewFingerprint(position).GetPrefix().Set().Union(keyspace.FullSet())"}},
 }
 
 func TestTestsReportEachRemovedRule(t *testing.T) {

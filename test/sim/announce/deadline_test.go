@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
@@ -119,6 +120,23 @@ func TestLeaseRenewalSaysThatADeadlineIsShortAndStartsARefresh(t *testing.T) {
 			t.Fatalf("the reply is %+v, expected a short deadline and no cell: %t", message, isShort)
 		}
 		n.Run(3 * n.Config.RenewInterval)
+	}
+}
+
+// The write retries, and a retry counts the servers that an earlier attempt has settled without asking them.
+func TestWriteOfLeasesAloneIsNotConfirmedBeyondTheDeadline(t *testing.T) {
+	n := newIntentNetwork(t)
+	simtest.DenyIntents(n.GetServers()...)
+	r, router := newRecordUntil(n, n.NewContents(1)[0], n.Now().Add(time.Minute)), n.OldClient.Peer.Router
+	putWithoutIntent(n, r, n.GetServers()...)
+	write := &writer.Write{
+		Router: router, Keyspace: simtest.OldVersion, Records: []record.Record{r}, Leases: []*record.Lease{r.Lease}, Placements: make([]writer.Placement, 1),
+		IsRenewal: true, SendsOnlyLeases: true, IgnoresDigests: true, Timeout: 5 * time.Second, Throttle: writer.NewThrottle(router, func() int { return 0 }),
+		IsEnabled: func() bool { return true }, IsExpired: func() bool { return false },
+	}
+	simulation.Await(n.Cluster, func(done func(bool)) { write.Start(func() { done(true) }) })
+	if placed := write.Placements[0]; placed.IsConfirmed || placed.IsExtended || placed.HolderCount != keyspace.ReplicaCount {
+		t.Errorf("the placement is %+v, expected all holders and no confirmation", placed)
 	}
 }
 

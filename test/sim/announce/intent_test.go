@@ -2,6 +2,7 @@ package announce_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -160,6 +161,53 @@ func TestAnnounceAuthenticatesAnIntentThatServersRefuse(t *testing.T) {
 	})
 	if n.Store(n.OldClient, 1); refusalCount != keyspace.ReplicaCount {
 		t.Errorf("the provider sent %d anonymous intents, expected one to each replica", refusalCount)
+	}
+}
+
+func TestBulkIntentAsksFewReplicasAndStandsForTheReserve(t *testing.T) {
+	const slack, askedCount = 2, 13 // the replies beyond the quorum come too late for their grants
+	n := newIntentNetwork(t)
+	isAsked, reserveCount := map[identity.Endpoint]bool{}, 0
+	n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
+		switch request := message.(type) {
+		case *wire.Intent:
+			isAsked[to] = true
+		case *wire.Reserve:
+			if request.EntryCount > 0 && isAsked[to] {
+				reserveCount++
+			}
+		}
+	}
+	if n.Store(n.OldClient, 200); len(isAsked) != askedCount || reserveCount > slack {
+		t.Errorf("the intent went to %d replicas, which got %d Reserves; expected %d and at most %d", len(isAsked), reserveCount, askedCount, slack)
+	}
+}
+
+// The silent servers still answer probes, so the provider asks some of them first.
+func TestBulkIntentAsksItsSparesBeforeAnyTimeout(t *testing.T) {
+	n := newIntentNetwork(t)
+	simtest.DropIntents(n.GetServers()[:9]...)
+	startTime := n.Elapsed()
+	if n.Store(n.OldClient, 200); n.Elapsed()-startTime >= n.Config.RequestTimeout/2 {
+		t.Errorf("the announce took %v, expected less than half a request timeout", n.Elapsed()-startTime)
+	}
+}
+
+func TestIntentOutlastsRepliesThatTakeTwoRequestTimeouts(t *testing.T) {
+	for _, idCount := range []int{1, 200} {
+		t.Run(fmt.Sprint(idCount, " ids"), func(t *testing.T) {
+			n := newIntentNetwork(t)
+			for _, server := range n.GetServers() {
+				server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+					var delay time.Duration
+					if _, isIntent := request.(*wire.Intent); isIntent {
+						delay = 2 * n.Config.RequestTimeout
+					}
+					server.Host.AfterFunc(delay, func() { server.Peer.HandleRequest(caller, request, send) })
+				}))
+			}
+			n.Store(n.OldClient, idCount)
+		})
 	}
 }
 
