@@ -14,6 +14,9 @@ type mutation struct {
 	replacements []replacement
 }
 
+// storeAfterFailedIntent exposes a cut-off provider's multihashes, which the failure of its intent would hide too.
+var storeAfterFailedIntent = replacement{"internal/announce/writer/deadlines.go", "return a.failedIntent != nil && ", "return false && "}
+
 var mutations = []mutation{
 	{"lease", "cut-off-readers", checker.RuleMissingInSplit, []replacement{
 		{"internal/membership/member.go", "m.isValidated && m.config.Host.Uptime() < m.leaseEnd }", "m.isValidated }"},
@@ -50,9 +53,11 @@ var mutations = []mutation{
 	}},
 	{"the signatures of a policy timestamp", "false-lease-one", checker.RuleMultihashLeaked, []replacement{
 		{"internal/membership/timestamps.go", "t.unverified.IsAuthentic(t.directory.network.GetHistoryID(), t.directory.network.Coordinators)", "true"},
+		storeAfterFailedIntent,
 	}},
 	{"the expiry of a policy timestamp", "false-lease-three", checker.RuleMultihashLeaked, []replacement{
 		{"internal/policy/timestamp.go", "Add(t.Lifetime)", "Add(time.Hour)"},
+		storeAfterFailedIntent,
 	}},
 	{"the later providers of a page", "renewing-providers", checker.RuleOmittedProvider, []replacement{
 		{"internal/lookup/collector.go", "!isKnown && len(c.records) >= limit", "!isKnown && len(c.records) >= 1"},

@@ -58,6 +58,14 @@ func TestClaimIsDormantAfterItsDeadlineUntilARefresh(t *testing.T) {
 func TestDormantClaimsDenyNoOtherKeyItsAbsence(t *testing.T) {
 	n := newIntentNetwork(t)
 	simtest.DropIntents(n.GetServers()...)
+	dormant := newRecordUntil(n, n.NewContents(1)[0], n.Now().Add(-time.Minute))
+	putWithoutIntent(n, dormant, n.GetServers()...)
+	prefix := keyspace.NewPrefix(dormant.Position, 8)
+	message, err := n.SendRequest(n.NewClient, n.GetServers()[0], &wire.Query{Context: wire.Context{Keyspace: simtest.OldVersion}, Prefix: prefix, Read: &wire.Read{ReaderVersion: simtest.NewVersion}})
+	storetest.RequireNoError(t, err)
+	if reply, isReply := message.(*wire.QueryReply); !isReply || reply.Authoritative.Contains(dormant.Position) || !reply.Authoritative.Contains(prefix.First()) {
+		t.Errorf("the reply is %+v, expected authority for the prefix without the dormant key", message)
+	}
 	for _, dormantCount := range []int{20, 300} {
 		for _, content := range n.NewContents(dormantCount) {
 			putWithoutIntent(n, newRecordUntil(n, content, n.Now().Add(-time.Minute)), n.GetServers()...)
