@@ -60,6 +60,8 @@ The last row corrected a wrong guess. I had taken the seek for the cost of a fra
 - **Calls of 5** are 1.1 to 1.7 times as costly as before. I had expected the store's savings to pay for the intent. But of 326 µs on the servers, the scheduler takes 82, the log 48, the watermark 40 and the transport 49, and the intent doubles each. The runtime's monitor thread, which polls during every fsync, is half of the scheduler's part.
 - **Memory** is 172 to 177 MB against a target of 160. About 100 MB are live: the filter 35, the index 45 and Pebble 14. The binary maps 26 and the runtime's tables 10. The rest is garbage and partly used spans.
 
+With 3 server processes, withdrawing a random half of 500,000 ids took the servers from 0.30 to 0.42 ms for a found lookup, and from 0.20 to 0.37 ms for an absent one (one run). That is within the target of twice, but only one turnover was run.
+
 Untried remedies are a provider that gathers its small calls, and a filter of 5 or 6 bytes a key.
 
 ## Not built
