@@ -10,6 +10,6 @@ A write of leases alone had the same fault: a server that reported a short deadl
 
 **Fix.** The transfer gets the receipt that was counted, and none if a cell was skipped.
 
-**Test.** `TestRenewalWithoutATimestampConfirmsNoRecordThatWasNeverSent` fails without the fix. The seed has 4 violations without it and none with it. The case of a short deadline was found by reading, and has no test.
+**Test.** `TestRenewalWithoutATimestampConfirmsNoRecordThatWasNeverSent` fails without the fix. The seed has 4 violations without it and none with it. `TestWriteOfLeasesAloneIsNotConfirmedBeyondTheDeadline` has the case of a short deadline.
 
 **Cost.** Such a renewal now asks the servers again in each attempt, and stays unconfirmed until there is a timestamp.

@@ -310,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | fixed |
 | [305](bug-305-push-without-a-credential.md) | a refused push was not repeated with the credential | fixed |
 | [306](bug-306-history-calls-never-end.md) | servers asked the coordinators about former keys until the horizon | fixed |
+| [307](bug-307-uncompared-records-were-confirmed.md) | a renewal confirmed records that no server had | fixed |
 | [308](bug-308-leases-with-one-sequence.md) | two leases with one sequence number blocked every copy | fixed |
 | [309](bug-309-mass-stop-leaves-filter-gaps.md) | a graceful stop of most replicas leaves gaps in the key filters | open |
 | [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |

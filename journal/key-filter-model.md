@@ -96,3 +96,5 @@ Random faults alone did not show that copies must inherit the mark of a full fil
 - No lowered lifetime, waiver or dishonest peer.
 - The time of a fence comes from global knowledge. The product must learn it from reports, which can only make gaps last longer.
 - The search is random, so a rare defect can remain.
+
+The product was later [checked on real processes](key-filter-check.md).

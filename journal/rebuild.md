@@ -49,3 +49,5 @@ Absent content is `UNAVAILABLE` for H after the rebuild, or until `membership wa
 ## Tests
 
 `test/sim/coordinator/rebuild_test.go` has each row above. `TestCoordinatorsAreRebuiltFromAStaleSurvivor` runs real processes through bad input, a repeat, a crash of the survivor and the return of a lost disk.
+
+A model that had not written the command made 27 random runs on real processes, and tried 14 bad inputs. It found no wrong answer and no second leader, but two misleading refusals of a repeated command: with a replacement that was already in force, and from an empty survivor before any server had rejoined. Both are fixed (`TestRebuildFromAnEmptySurvivorCanBeRepeatedWithTheSameArguments`).
