@@ -30,14 +30,16 @@ var mutations = []mutation{
 	{"the source quorum", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
 		{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "true"},
 	}},
-	// The server's two checks and the writer's retry each suffice in this scenario.
+	// The server's three checks and the writer's retry each suffice in this scenario.
 	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
 		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},
 		{"internal/replication/writepath/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
+		{"internal/replication/writepath/intent.go", "isCountable && isWritable;", "isCountable && (isWritable || true);"},
 		{"internal/announce/writer/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
 	}},
 	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
 		{"internal/quorum/quorum.go", "settledCount >= MinHolderCount", "settledCount >= 0"},
+		{"internal/quorum/filter.go", "settledCount > replicaCount-r.GetFilterAbsenceQuorum(replicaCount)", "settledCount >= 0"},
 	}},
 	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
 		{"internal/replication/rebalance/repair.go", "rb.Member.HasLeft() || rb.recovery.IsCopying():", "true || usesTable:"},
