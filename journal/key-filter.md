@@ -63,14 +63,14 @@ The last change first reached only old readers, because a new one also waited fo
 | Target | Measured | Method |
 |---|---|---|
 | 99.9% after the loss of 5% or 10% of 1,000 servers | 100% and 100% of 4,265 | `rack-loss.json`, simulated, from 30 s after the fault, one run each |
-| 99% after 25% | 99.77% | the same |
+| 99% after 25% | 99.77%, and 99.74% on the final code | the same |
 | 96% beside a split of 30% | 98.92% | the same |
 | 99.99% at 30% crashes an hour | no sampled key was held and without a filter quorum; 0.20% were held | the first 12 h of `TestChurnIsNoSplit -full-soak`, 7.2 million keys. It models the membership only, and omits colliding labels. |
 | 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.33% of 7,188, in 100 seeds, without a violation | `seeds --first 920001` |
 
 Of the 17 seeds with a failed call outside faults, 5 had a failed announce among at most 14 servers. In 3 others, most of a replica set had been wiped at once. The rest were not traced.
 
-On real processes, `rack_loss_blocks_absence.py`, `rolling_wipe_with_one_suspect.py`, `crash_during_wiped_restart.py` and `churn_with_bulk_writes.py` passed one run each. They ran before the last two rows under Copies. Two other cases [need an operator](operator-remedies.md).
+On real processes, `rack_loss_blocks_absence.py`, `rolling_wipe_with_one_suspect.py`, `crash_during_wiped_restart.py` and `churn_with_bulk_writes.py` passed one run each. They, and the simulated runs, preceded the last two rows under Copies. The first script passed again afterwards. Two other cases [need an operator](operator-remedies.md).
 
 A quorum of 12 is [built and off](../docs/key-filter.md#a-quorum-of-12).
 
