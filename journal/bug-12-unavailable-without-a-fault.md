@@ -26,3 +26,5 @@ State: partly fixed; the rest tried and failed
 - The test, which allows 4 round trips, still failed. Joins displace 3 replicas while the reads are in flight, and the view and its newcomers take two more round trips.
 
 An answer under V that comes L after the lookup's start would prove V recent enough, but L is the default timeout.
+
+**A possible rule with key filters; not built or modelled.** The counterexample above needs a record on 3 holders, and the filter's proof counts no holders. So these might prove absence under a superseded view W: 18 leased replicas of a view that is still in use have answered under W or earlier, which excludes an intent after W; and 10 servers without an entry cover each epoch up to W, under any view. The test still fails with the filter's present rule, which also needs answers under the reader's newest view.

@@ -57,6 +57,8 @@ A copy with 3/8 of the servers, the crowd and its rate ran twice on 3 cores, wit
 
 In the second run, all 3 cores were busy for the first 0.5 s of the first crowd, against a mean of 1.2. The second crowd saturated none. So the cause is neither packet loss nor the hot key's steady load: all clients make their first lookup at once, on the cores of every other peer. Half a second has 3% of the samples, which decides the p99. The [handshake](bug-22-stolen-server-key.md) makes a first contact dearer, and probably explains the difference from `e1c6e05`; no profile was taken. What is left is speed, and the scenario is unchanged.
 
+**The cause was the reader's sharing.** A client started another lookup of the key every eighth of a hedge delay, and a result that took longer than a hedge delay neither ended the others nor made the key hot. So slow first replies multiplied the first contacts: 26 lookups for 40 calls in `TestCrowdOfCallsWaitsForALateFirstReply`. Once the [limiter](limiter.md) refused none of them, the ratio in the smaller copy rose to 9.3. Now calls wait for the first reply, a result within the cache's lifetime ends them all, and each counts towards a hot key. The ratio is FLASHTEXT.
+
 ## Two cores
 
 `make test-e2e` passed its one run at `3fdd3c1` on 2 cores of a shared machine, unchanged, in 47 minutes. `test/e2e` took 39 of them, against its timeout of 60, since it runs one network at a time there. Kubo and the other clients were built beforehand. The test of the alert rules was skipped, for lack of `promtool`.
@@ -71,4 +73,4 @@ None of it is a wrong answer. Other seeds would probably fail more tests.
 - **Limits near a random result.** The bare majority and the failing lookup keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
 - In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md#relays), which its set-up lacks.
 - **Two scenarios** miss targets that they met earlier: [`faults.json`](test-changes.md#the-time-for-new-only-in-faultsjson) and [`slow-copies.json`](bug-3-staggered-splits.md). [Bug 231](bug-231-new-only-misses-its-time.md) and [bug 149](bug-149-slow-recovery.md) have the attempts and the later runs. On real sockets and 32 idle cores, `faults.json` passed 6 of 6 runs at `e1c6e05`, 1 of 3 at `8631067` and 0 of 3 at `d13eae5`, always without a violation. In 2 of the 5 failures, adoption fell before the step to new-only had ended; it now takes about 28 s longer. In the other 3, absent lookups stayed `UNAVAILABLE` for 48 s or more after the wiped disks, which was not traced. These runs predate the fix of bug 208. One run of `8631067` on 16 cores missed both.
-- **The flash crowd** misses its target.
+- **The flash crowd** meets its target in the smaller copy. It was not run again at full size.

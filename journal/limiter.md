@@ -44,3 +44,27 @@ Simulated, seed 1, one run each.
 ## Crashed servers were preferred
 
 `TestSlowAbsenceProofsDelayNoFirstProvider` first failed for another reason. After a period of late replies, the estimates of all live servers had risen, and those of three crashed ones had not. Every lookup read those first, one after the other, until the first timeout. A server now ranks by the age of its oldest unanswered query too.
+
+## A tenth of the servers crash
+
+`lookup-crash-loaded.json` crashes 8 of 76 servers at 70% of the capacity. About a third of the absent lookups then wait for the removal, 10 s later, and all asked 20 replicas again at that instant, each read with the new view attached. The steps build on each other; seed 1, one run each.
+
+| Step | p99 to the first provider in the 20 s after the crash, ms | Refused |
+|---|---|---|
+| calm | 142 to 161 | 0 |
+| the limiter above | over 2,000 | 1,030 |
+| Repeated rounds get their own, lower limit, and no view unless the server has just shown an older one | 1,633 | 0 |
+| A waiting lookup reads its nearest replicas | 764 | 0 |
+| No second read for filters at the first retry | 988 | 0 |
+
+CRASHTEXT
+
+The last two steps also help bursts: in `lookup-bursts.json` that p99 is now 0.3 to 0.8 s, with servers that are about a quarter faster.
+
+## A slow link
+
+While no server replied, a lookup started a walk every 4 s, whose replies then queued before the pages. Without it, `TestReaderGetsPagesThatOutlastARequestTimeout` receives 92 kB instead of 202 kB.
+
+## What is left
+
+An independent test on real processes refused none of 74,000 lookups at 70% of the capacity, in 12 runs. But while 30 servers joined at once on 3 cores beside a bulk announce, two readers at 20 lookups/s refused 133 that their timeout would have covered. A reader cannot tell that other work causes the servers' delay.
