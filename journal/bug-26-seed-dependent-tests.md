@@ -57,7 +57,7 @@ A copy with 3/8 of the servers, the crowd and its rate ran twice on 3 cores, wit
 
 In the second run, all 3 cores were busy for the first 0.5 s of the first crowd, against a mean of 1.2. The second crowd saturated none. So the cause is neither packet loss nor the hot key's steady load: all clients make their first lookup at once, on the cores of every other peer. Half a second has 3% of the samples, which decides the p99. The [handshake](bug-22-stolen-server-key.md) makes a first contact dearer, and probably explains the difference from `e1c6e05`; no profile was taken. What is left is speed, and the scenario is unchanged.
 
-**The cause was the reader's sharing.** A client started another lookup of the key every eighth of a hedge delay, and a result that took longer than a hedge delay neither ended the others nor made the key hot. So slow first replies multiplied the first contacts: 26 lookups for 40 calls in `TestCrowdOfCallsWaitsForALateFirstReply`. Once the [limiter](limiter.md) refused none of them, the ratio in the smaller copy rose to 9.3. Now calls wait for the first reply, a result within the cache's lifetime ends them all, and each counts towards a hot key. The ratio is FLASHTEXT.
+**The cause was the reader's sharing.** A client started another lookup of the key every eighth of a hedge delay, and a result that took longer than a hedge delay neither ended the others nor made the key hot. So slow first replies multiplied the first contacts: 26 lookups for 40 calls in `TestCrowdOfCallsWaitsForALateFirstReply`. Once the [limiter](limiter.md) refused none of them, the ratio in the smaller copy rose to 9.3. Now calls wait for the first reply, a result within the cache's lifetime ends them all, and each counts towards a hot key. The ratio is 1.16, 1.31 and 1.13 in three runs of that copy.
 
 ## Two cores
 

@@ -14,7 +14,7 @@ Simulated: `lookup.json` with 400 servers and only its gateways, once warm, seed
 | both, 100 | 260/432 | **212/333** | 21.5; 21.6 |
 | both, 1 | 257/432 | 264/432 | 3.6; 3.7 |
 
-The first provider stayed at 41/143 in all of them.
+The first provider stayed at 41/143 in all of them. The whole `lookup.json`, simulated, has both keyspaces and a limit of 1, and includes the gateways' first 10 s: 272/499 ms.
 
 **Both keyspaces with a limit of 1 miss the target of 250/380.** The farthest gateway waits 100 ms for v2, and then 330 ms for v1. Only a start of v1 within about 45 ms would meet it, and that shows v1 servers the prefix of nearly half of the lookups that v2 answers. With a limit above one page, v1 is read in any case, so there it starts at once.
 
@@ -48,7 +48,12 @@ Simulated: 200 servers and 1,000 clients on 12 saturated machines, in `serve-bot
 
 ## CPU time
 
-CPUTABLE
+`lab/gateway --records 10000 --duration 6s --rates 300` on 3 cores of a shared machine, in three alternating runs. The later commit also has the index and reads in the first packet.
+
+| µs a lookup | `9970e67` | `428a5ba` |
+|---|---|---|
+| gateway | 1,502, 1,636, 1,537 | 1,349, 1,578, 1,591 |
+| servers | 3,421, 3,735, 3,651 | 2,307, 2,834, 2,747 |
 
 **The targets of 600 and 850 µs are missed.** In a profile on 3 cores at 400 lookups/s, with 40 server processes:
 

@@ -47,19 +47,19 @@ Simulated, seed 1, one run each.
 
 ## A tenth of the servers crash
 
-`lookup-crash-loaded.json` crashes 8 of 76 servers at 70% of the capacity. About a third of the absent lookups then wait for the removal, 10 s later, and all asked 20 replicas again at that instant, each read with the new view attached. The steps build on each other; seed 1, one run each.
+`lookup-crash-loaded.json` crashes 8 of 76 servers at 70% of the capacity. Many absent lookups then wait for the removal, 10 s later, and all asked 20 replicas again at that instant, each read with the new view attached. The steps build on each other; seed 1, one run each.
 
 | Step | p99 to the first provider in the 20 s after the crash, ms | Refused |
 |---|---|---|
 | calm | 142 to 161 | 0 |
-| the limiter above | over 2,000 | 1,030 |
+| the limiter above | over 2,000 | 1,031 |
 | Repeated rounds get their own, lower limit, and no view unless the server has just shown an older one | 1,633 | 0 |
 | A waiting lookup reads its nearest replicas | 764 | 0 |
 | No second read for filters at the first retry | 988 | 0 |
 
-CRASHTEXT
+The last step removed the largest share of the repeated reads, but one run's p99 does not show a gain. The target of twice the calm p99 is missed: [bug 311](bug-311-slow-first-provider-after-a-crash.md).
 
-The last two steps also help bursts: in `lookup-bursts.json` that p99 is now 0.3 to 0.8 s, with servers that are about a quarter faster.
+Reading while waiting also helps bursts: in `lookup-bursts.json` that p99 is now 0.3 to 0.8 s, with servers that are about a quarter faster.
 
 ## A slow link
 
