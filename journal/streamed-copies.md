@@ -50,7 +50,7 @@ Symbols are not cryptographic, so a source must not know the salt under which it
 
 ## Measurements
 
-`BenchmarkCatchUp`, one run each, on 3 cores of a machine with a load average of 100 to 180, under `perf`. That about doubles CPU times: a lease took 33 µs to verify instead of 18.
+`BenchmarkCatchUp`, one run each, on 3 cores of a machine with a load average of 100 to 180, under `perf`. A lease took 33 µs to verify there.
 
 | State | Entries a keyspace | Join: µs and B a copy; s | Return: CPU s; MB |
 |---|---|---|---|
@@ -63,10 +63,20 @@ The changes of the last row were not measured one by one. In its return, the new
 
 Of that join's 72 CPU seconds, the collector took 14, the joiner's store 15, digests of records 10, key filters 8, verifying leases 4, and reading leases at the sources 3. Claims took 0.3.
 
+On an idle 32-core machine, four full-size runs went at once, on 8 cores each. The earlier code has no key filters to copy.
+
+| Commit | Runs | Join: µs a copy; of which the joiner's | B a copy | s | Return: CPU s | MB | The joiner's peak memory |
+|---|---|---|---|---|---|---|---|
+| `022b6e9b` | 1 | 137; 86 | 228 | 74 | 122 | 32 | 165 MB |
+| `48ef66fb` | 3 | 72 to 80; 28 to 30 | 203 to 211 | 24 to 25 | 14 to 20 | 8.6 to 10.9 | 269 to 297 MB |
+| Target | | 12 | 150 | 15 | 4 | 5 | |
+
+Every target is missed. The join is worse than in the last row above, all of it at the sources, and those runs were not profiled. In the first, records took 136 B a copy as before, but key filters 55 instead of 31. The joiner's share did not fall on the idle machine, so the load had inflated it less than I thought.
+
 ## What remains
 
 - **Ingestion.** A streamed page still passes through Pebble's log, memtable and compactions, at about 10 µs a copy on those cores.
-- **Key filters** are 31 of a join's 180 B, and repeat the deadlines that the stream has carried. Records are 138.
+- **Key filters** are 31 to 55 B of a join's copy, where 16 were planned, and repeat the deadlines that the stream has carried.
 - **A returning server pushes** to 3 replicas until it is listed. It cannot pull meanwhile, so each of those sessions decodes the whole difference again.
 - **Leases recur in each part** of a split range, in its sketch and in its scan. Settling them once for the whole range would shrink both.
 - **Opening a full store** takes 2.7 CPU seconds, of a return's target of 4.
