@@ -315,3 +315,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [309](bug-309-mass-stop-leaves-filter-gaps.md) | a graceful stop of most replicas leaves gaps in the key filters | open |
 | [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |
 | [311](bug-311-slow-first-provider-after-a-crash.md) | stored content is slow for 10 s after a crash under load | partly fixed |
+| [312](bug-312-slow-verification-after-saturated-waves.md) | absence returns late after waves on saturated cores | partly fixed |

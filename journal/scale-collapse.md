@@ -64,3 +64,5 @@ Only 51 pushed a record. The network grows from nothing within a minute, so each
 ## What follows
 
 The causes are not fixed yet. Reads in the first packet remove the first, and must cost no more than format 1 did. Spreads belong under the budget of background work, with a backoff for those that fail. The remainder then decides whether the scenario passes reliably.
+
+The spreads and the handoff probes have [their own entry](background-budget.md).

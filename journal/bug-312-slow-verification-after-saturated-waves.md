@@ -1,0 +1,19 @@
+# Bug 312: absence returns late after waves on saturated cores
+
+State: partly fixed
+
+**Found by** `saturated-waves.json`, with 25 processes a core. Its target is 99.9% definite lookups from 30 s after the last crash.
+
+| Run | Stored | Absent | Absence is back after |
+|---|---|---|---|
+| 1, beside a compiler and seeds at idle priority | 100% | 98.1% | 29 s |
+| 2, beside a compiler and tests for its first minute | 100% | 63.8% | 56 s |
+| 3, alone | 100% | 100% | 8 s |
+
+No run had a violation. In each, 3 to 5 downgrades timed out.
+
+**Cause.** The [budget](background-budget.md) keeps reads prompt, but the cores stay busy for a minute. The failing lookups met 8 to 10 replicas that had restarted and still withheld their coverage. With so many restarts, too few key filters prove anything either. Each such lookup sends about 50 requests, which slows the verifications further. Why some of those take a minute is not traced.
+
+**Next.** Log what a verification and a wiped server's copy wait for in the download window.
+
+**Test.** That scenario, which `make test` does not run.
