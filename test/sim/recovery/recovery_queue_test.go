@@ -126,6 +126,15 @@ func TestVerificationDoesNotWaitForAFormerAddress(t *testing.T) {
 		}
 	})
 	simtest.Start(servers...)
+	// Otherwise another server may pull the records first, and pass them on.
+	simtest.InterceptRequests(servers[1:2], func(caller host.Caller, request wire.Message, send func(wire.Message)) bool {
+		pull, isReconcile := request.(*wire.Reconcile)
+		isRefused := isReconcile && caller.ID != servers[0].Endpoint.ID && asksForRecords(pull)
+		if isRefused {
+			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+		}
+		return isRefused
+	})
 	if !n.RunUntil(time.Minute, func() bool { return hasMoved }) {
 		t.Fatal("the source was asked for no records")
 	}
