@@ -9,8 +9,9 @@ State: partly fixed
 | 1, beside a compiler and seeds at idle priority | 100% | 98.1% | 29 s |
 | 2, beside a compiler and tests for its first minute | 100% | 63.8% | 56 s |
 | 3, alone | 100% | 100% | 8 s |
+| `9970e67`, beside a test for 27 s of its warm-up | 58.5% | 15.6% | not by the end |
 
-No run had a violation. In each, 3 to 5 downgrades timed out.
+No run had a violation. In runs 1 to 3, 3 to 5 downgrades timed out.
 
 **Cause.** The [budget](background-budget.md) keeps reads prompt, but the cores stay busy for a minute. The failing lookups met 8 to 10 replicas that had restarted and still withheld their coverage. With so many restarts, too few key filters prove anything either. Each such lookup sends about 50 requests, which slows the verifications further. Why some of those take a minute is not traced.
 
