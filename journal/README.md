@@ -52,6 +52,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Telling churn from a split](split-detection.md)
 - [A model of the key filter](key-filter-model.md)
 - [The key filter's table, coverage and reads](key-filter.md)
+- [Intents and deadlines](intents.md)
 - [Losses that need an operator](operator-remedies.md)
 - [Rebuilding the coordinators](rebuild.md)
 - [Changing a running network](live-configuration.md)
