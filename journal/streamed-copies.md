@@ -71,7 +71,7 @@ On an idle 32-core machine, four full-size runs went at once, on 8 cores each. T
 | `48ef66fb` | 3 | 72 to 80; 28 to 30 | 203 to 211 | 24 to 25 | 14 to 20 | 8.6 to 10.9 | 269 to 297 MB |
 | Target | | 12 | 150 | 15 | 4 | 5 | |
 
-Every target is missed. The join is worse than in the last row above, all of it at the sources, and those runs were not profiled. In the first, records took 136 B a copy as before, but key filters 55 instead of 31. The joiner's share did not fall on the idle machine, so the load had inflated it less than I thought.
+Every target is missed. The join is worse than in the last row above, all of it at the sources, and those runs were not profiled. In the first, records took 136 B a copy as before, but key filters 55 instead of 31. A later profile with 200,000 entries had the sources' scans of key filters as the largest item: 7.7 of about 24 CPU seconds, for 1,266 pulls. The returns omit key filters, which are now pulled after the measurement has ended. The joiner's share did not fall on the idle machine, so the load had inflated it less than I thought.
 
 ## What remains
 
