@@ -40,6 +40,8 @@ The model checks none of the first three. Directed tests and `test/mutation` do.
 | A pull after every copy or verification of records | Removed. It made `PullFilter` the most frequent background call, and one timeout repeated the comparison of the records. |
 | Pull from 11 sources a key, and wait up to a minute after 1 or 2 removals | With the row above, 4,119 calls became 2,594 in a simulated upgrade wave of 72 servers. The removal and the wait alone gave 3,951. In a cold start the choice of sources gains nothing. |
 
+**A cost that showed late.** In `BenchmarkCatchUp`, the replies for a full join of 3.9 million entries grew from 40 MB to 67 MB with these changes. It was not profiled. The likely cause is that a source sends a whole range once the puller lacks a fifth of it, where bisecting needed half, and that sources overlap only in part.
+
 The design asked for the deadlines before any coverage of records. That is not needed, since a claim with a stale deadline is dormant and blocks absence instead of vanishing.
 
 A tester, a model, showed on real processes that one source could give all its successors entries that last 3 years. Lowering such a time silently would be unsafe after a real change of `record_lifetime`, so the source also stops counting.
@@ -66,9 +68,9 @@ The last change first reached only old readers, because a new one also waited fo
 | 99% after 25% | 99.77%, and 99.74% on the final code | the same |
 | 96% beside a split of 30% | 98.92% | the same |
 | 99.99% at 30% crashes an hour | no sampled key was held and without a filter quorum; 0.20% were held | the first 12 h of `TestChurnIsNoSplit -full-soak`, 7.2 million keys. It models the membership only, and omits colliding labels. |
-| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.33% of 7,188, in 100 seeds, without a violation | `seeds --first 920001` |
+| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.35% of 39,995, in 500 seeds, without a violation | 100 seeds from 920001 and 400 from 4220000, at three commits |
 
-Of the 17 seeds with a failed call outside faults, 5 had a failed announce among at most 14 servers. In 3 others, most of a replica set had been wiped at once. The rest were not traced.
+Of the 17 seeds among the first 100 with a failed call outside faults, 5 had a failed announce among at most 14 servers. In 3 others, most of a replica set had been wiped at once. The rest were not traced.
 
 On real processes, `rack_loss_blocks_absence.py`, `rolling_wipe_with_one_suspect.py`, `crash_during_wiped_restart.py` and `churn_with_bulk_writes.py` passed one run each. They, and the simulated runs, preceded the last two rows under Copies. The first script passed again afterwards. Two other cases [need an operator](operator-remedies.md).
 
