@@ -94,8 +94,14 @@ func TestMembershipCommandsRestoreAbsence(t *testing.T) {
 	servers, clients := network.getPeers(roleServer), network.getPeers(roleClient)
 	reader := clients[0]
 	records := provideRecords(t, 10, clients[1])
-	network.runDevnet("stop", clients[1].Name)
+	// Key filters prove the absence of other content without a command.
 	lowCID, highCID := newCIDWithFirstBit(t, 0), newCIDWithFirstBit(t, 1)
+	provideCIDs(t, clients[1], lowCID, highCID)
+	checkExit(t, runCommand(t, clients[1].Version, "unprovide", "--api", clients[1].API, lowCID, highCID), 0, "")
+	for _, id := range []string{lowCID, highCID} {
+		waitUntil(t, func() error { return findCID(t, reader, id, 2*faultTimeout).Check(lookup.NotFound) })
+	}
+	network.runDevnet("stop", clients[1].Name)
 	checkUnavailable := func(id string) {
 		t.Helper()
 		if err := findCID(t, reader, id, 2*faultTimeout).Check(lookup.Unavailable); err != nil {
@@ -111,6 +117,7 @@ func TestMembershipCommandsRestoreAbsence(t *testing.T) {
 	crashServers(servers[13:])
 	checkWrongKeyIsRefused(network, "membership", "declare-crashed", "--yes")
 	checkUnavailable(lowCID)
+	requireNotFound(t, newCID(), reader)
 	requireFound(t, records, reader)
 	network.runOperatorCommand("membership", "declare-crashed", "--yes")
 	requireNotFound(t, lowCID, reader)
