@@ -48,12 +48,14 @@ Simulated: 200 servers and 1,000 clients on 12 saturated machines, in `serve-bot
 
 ## CPU time
 
-`lab/gateway --records 10000 --duration 6s --rates 300` on 3 cores of a shared machine, in three alternating runs. The later commit also has the index and reads in the first packet.
+`lab/gateway --records 10000 --overhead-rate 0 --burst 0 --duration 6s --rates 1000,3000,6000` on 8 cores of an idle AMD EPYC, in three alternating runs. The later commit also has the index and reads in the first packet. No answer was wrong.
 
-| µs a lookup | `9970e67` | `428a5ba` |
+| | `9970e67` | `428a5ba` |
 |---|---|---|
-| gateway | 1,502, 1,636, 1,537 | 1,349, 1,578, 1,591 |
-| servers | 3,421, 3,735, 3,651 | 2,307, 2,834, 2,747 |
+| gateway at 1,000/s, µs a lookup | 1,584, 1,353, 1,402 | 1,437, 1,381, 1,182 |
+| servers at 1,000/s, µs a lookup | 2,905, 2,508, 2,651 | 2,041, 1,985, 1,604 |
+| failed of 18,000 at 3,000/s | 7,667, 4,844, 1,307 | none, but p99 is 2.1 to 2.8 s, so that rate is above the capacity |
+| failed of 36,000 at 6,000/s | 25,081, 24,207, 15,679 | 17,606, 17,836, 16,089 |
 
 **The targets of 600 and 850 µs are missed.** In a profile on 3 cores at 400 lookups/s, with 40 server processes:
 
