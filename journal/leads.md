@@ -32,7 +32,12 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 
 - After a withdrawal, the checker no longer lets a sample of holders establish that record as stored, even after a new announce. A `STORED` result still does.
 - One server's empty `ScanReply` ends a range of a [pass](proven-completeness.md). That is outside the fault model, but could end a fill check early.
-- A backup of hard links (`cp -al`) has the original's marker, so it is not detected as a copy.
+- In one of seven runs with crashes, wipes and pauses on real processes, a server was not running at the end. No log had an error, the logs were not kept, and 12 more restarts did not repeat it.
+- In one of six runs, 8 lookups of stored ids were `UNAVAILABLE` after servers were replaced. It did not recur.
+- While 30 servers joined 30 others on 3 cores, readers at 4% of capacity refused 2 to 4% of their lookups, in both of two runs.
+- `simulated-overload-clients.json` collapsed to no answers, before and with the first draft of the new limiter. It was not run again.
+- `TestChurnIsNoSplit` held 0.74% of the keys after 18 h, where an earlier run had 0.05% after 24 h.
+- A lowered `record_lifetime` was not tested against the key filter on real processes.
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.

@@ -19,6 +19,8 @@ A rename is not synced. A crash leaves an earlier name, which still describes it
 
 The first version ignored every error of a replacement. `TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing` rejected that, rightly: a marker that silently stays in place detects less. Only a lack of space is ignored now.
 
+A model that read the renaming version found that a marker deleted under a running process failed every later save. It is now created again.
+
 **The override is a command, not a flag of `serve`,** because a flag stays in a unit file and would accept the next real restore.
 
 **A coordinator keeps its copied log** in `raft.restored`. An operator who moves all coordinators and forgets the override would otherwise lose the network. `accept-copy` puts the log back unless a leader has sent a newer one.

@@ -61,8 +61,25 @@ Both commits make about 250,000 handoff calls in a run with under 20 graceful st
 
 Only 51 pushed a record. The network grows from nothing within a minute, so each server has covered far more keys than it ends up with. A handoff skips an empty store, so all servers begin with their first record, and again in v2 after the cutover. Each attempt probes all 20 replicas of each former key's region, and half of the probes are in repeated attempts. If a replica's renewal reported that it has caught up, the probes could go.
 
+## After prekeys, the key filter and the background budget
+
+Causes 1 and 2 and the handoff probes have their fixes, in [prekeys](prekeys.md) and the [background budget](../docs/background-work.md). **The scenario still collapses at full size.** No run had a violation.
+
+| Build | Scenario | Lookups answered, % | Announces `STORED`, % |
+|---|---|---|---|
+| `b8a0a0c`, with prekeys | 90 s instead of 180, two runs | 32, 36 | 97, 97 |
+| `03adb37`, with intents too | the same, three runs | 29, 23, 22 | 76, 67, 59 |
+| `433b402`, with fewer reads and intents | whole, one run | 34 | 88 |
+| `8d33b8c` | 60 s at a quarter of the size, on 8 cores and tmpfs, one run | 99.9 | 100 |
+
+A third run of `b8a0a0c` ended at its time limit.
+
+**Wrong guess.** The quarter-size runs above made CPU time look like the only limit. But they put a quarter of the load on the whole disk, and announces grow with providers times servers. In the run of `433b402`, announces began to fail before the first lookup, with 13 to 21 cores busy and a fifth of all samples inside syncs. Tasks waited for the disk 97% of the time, and it took about 13,000 writes a second. The first 10 s of lookups then had 99.9% answers. Servers lost their leases next, a hold began, and only then did failures fill the cores.
+
+A write of a few records costs a server four syncs: the intent and the claim, each with its log and its watermark. Each renewal of a membership lease costs two more. By estimate the scenario asks for 12,000 syncs a second.
+
+**Huge pages.** The profile is flat, and many samples are cache misses. Advising huge pages for the lab's workers saved about 9% of the CPU time under load, and cost as much during the start (one pair of runs at 11% of the size). It would speed up only the lab, so it was not kept.
+
 ## What follows
 
-The causes are not fixed yet. Reads in the first packet remove the first, and must cost no more than format 1 did. Spreads belong under the budget of background work, with a backoff for those that fail. The remainder then decides whether the scenario passes reliably.
-
-The spreads and the handoff probes have [their own entry](background-budget.md).
+Fewer syncs come first. An unclean start already gives up the filter's recent coverage, and the coordinators detect a counter that has fallen, so neither an intent nor a renewal's save should need the watermark's sync. That is reasoned, not tried. Then a renewal must not wait behind other writes, and failed lookups must not multiply walks and requests for views.

@@ -759,7 +759,6 @@ These remain weaker than at `9970e67`:
 
 | Test | What it no longer checks |
 |---|---|
-| `TestOverloadedColdStartIsOnlySlower` | the timeouts of probes, which are bug 300 |
 | every end-to-end wait | 90 s; the timeout is 2 minutes |
 | `TestCoordinatorThatLostDurableWritesDoesNotVote` | 4 s; it allows 5 s |
 | `TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill` | 48 renewals in all; it allows 64 |
@@ -767,3 +766,28 @@ These remain weaker than at `9970e67`:
 | `TestClientShareIsWithinOnePointOn2000Servers` | an underestimate in the case "new crowded" |
 | `TestListAtItsLimitIncludesTheRunningProviders` | running providers that started as recently as the dead ones |
 | `TestAnotherServersPullFromALostReplicaEndsTheWait` | a pull before the source's grant |
+
+## Key filters, prekeys, the index and streamed copies
+
+A model that wrote none of these changes compared the diffs of the simulated, end-to-end and scenario tests with their authors' reasons, by reading. For the unit tests of stores, flow control and the codec it read only the reasons. Another model read the changes of the marker's tests and of `TestMembershipCommandsRestoreAbsence`, and found them as strict as before.
+
+| Tests | Change | Verdict |
+|---|---|---|
+| Planting helpers | They plant deadlines and filter entries too. | As strict. |
+| `ExpectAbsent`, and tests that probe a hold | Their key gets an intent first, so it still needs an absence quorum. | As strict. Three tests of bug 149 had lost that check, and have it again. |
+| `TestRepeatedAndLateAcknowledgementsConfirmNothing`, `TestListingQuorumThatIsCutOffWithinALeaseIsHeld`, `TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly` | The set-up lets the intent pass, or starts the fault at it. | As strict. |
+| Four mutations of the checker's test | They also remove the intent's equivalent check, which masked them. | The checker still reports each. |
+| Tests of sessions | They recognize rounds and forge pages in the new messages. | As strict. |
+| Two tests that count a returning server's comparisons | They make the stores equal, which they had only assumed. | As strict. |
+| Tests of bugs 17, 129 and 255 | They run `network rebuild` before they expect readiness. | They were expected failures. |
+| `TestOverloadCostsOnlyTheExcess` | It counts lookups by their end, because the limiter now queues a brief excess. | Accepted: the former count credited a step with lookups that were served after it. It was changed after a failure. |
+| `TestCopySlowsToAQuarterForBusySources`; tests of the summary tree, short ids and the row cache | Replaced or deleted with their mechanisms. | Accepted. |
+
+These are weaker:
+
+| Test | What it no longer checks |
+|---|---|
+| `TestSilentBridgesDelayASingleAnnounceLittle` | its former limits; each has one more round trip, for the intent |
+| `TestOnlyReadsAndMarkedIntentsAreAnonymous` | that no write is anonymous; a small intent is |
+| `TestVerificationDoesNotWaitForAFormerAddress` | It passes without `isServerGone`. Whether its former set-up caught that is not known. |
+| tests that look up a never-announced key without `ExpectAbsent` | the absence quorum, where a filter answers first; they were not listed |

@@ -137,6 +137,8 @@ func (m *marker) advance(getUpdateNumber func() uint64) (err error) {
 		next := &markerContent{m.current.identity, updateNumber}
 		if err = m.fileSystem.Rename(m.fileSystem.PathJoin(m.directory, m.current.formatName()), m.fileSystem.PathJoin(m.directory, next.formatName())); err == nil {
 			m.current = next
+		} else if errors.Is(err, fs.ErrNotExist) { // a program that cleans up may delete an empty file
+			err = m.create(updateNumber)
 		}
 	}
 	if err != nil && !isTransient(err) {

@@ -176,6 +176,20 @@ func TestLackOfSpaceForTheMarkerFailsNoSaveAndReportsNoRestore(t *testing.T) {
 	}
 }
 
+func TestMarkerThatIsDeletedFromAnOpenDatabaseIsCreatedAgain(t *testing.T) {
+	for kind, open := range markedOpeners {
+		t.Run(kind, func(t *testing.T) {
+			parent := writeBackupAndMore(t, open)
+			opened := open(t, vfs.Default, filepath.Join(parent, "data"))
+			runShell(t, parent, "rm data/MARKER/*")
+			storetest.RequireNoError(t, errors.Join(opened.save([]byte("state")), opened.close()))
+			runShell(t, parent, "cp -Rp data second")
+			expectRestored(t, open, vfs.Default, filepath.Join(parent, "data"), false)
+			expectRestored(t, open, vfs.Default, filepath.Join(parent, "second"), true)
+		})
+	}
+}
+
 func TestCatalogStaysRestoredUntilItsProviderEndsThat(t *testing.T) {
 	open := markedOpeners["catalog"]
 	directory := filepath.Join(writeBackupAndMore(t, open), "backup")
