@@ -94,3 +94,7 @@ go test ./test/sim/migration -run OldProviderCosts -v -timeout 0 -cost-servers 4
 |---|---|---|
 | first announce of 65,536 ids; bytes include one renewal | 23.6 s, 4,560 B an id | 23.8 s, 4,840 B an id |
 | renewal after 10% random withdrawals | 7.2 s, 232 B an id | 7.4 s, 232 B an id |
+
+## Timeouts on a full link
+
+Each request that timed out was replaced by one to another bridge. On a full link all of a batch's requests time out, so that doubled the queue: after a link had slowed to 16 kB/s, no batch was converted for 236 s. A batch of a large job now ends at the first timeout if none of its 3 or more requests has had a reply, and the window then shrinks. `TestOldProviderConvertsAListAfterItsLinkSlowsDown` and `TestOldProviderConvertsAListOverASlowLink` had passed by their schedules; each failed in one case without this rule.

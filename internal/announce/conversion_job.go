@@ -51,7 +51,7 @@ type conversionJob struct {
 // pendingConversions is consecutive items of a conversionJob.
 type pendingConversions struct {
 	items []store.Provided
-	// failedDuration is the sum of the timeouts of their failed batches.
+	// failedDuration is the sum of the durations of their failed batches.
 	failedDuration time.Duration
 }
 
@@ -95,7 +95,7 @@ func (j *conversionJob) startBatch() {
 	if !j.isSmall {
 		options.getMinHedgeDelay = w.getMinHedgeDelay
 	}
-	position := c.selectDelegates(count)
+	position, startTime := c.selectDelegates(count), w.clock.getTime()
 	c.convertBatch(items, options, func(isConverted bool) {
 		j.runningCount--
 		if w.removeBatch(size, isConverted); isConverted {
@@ -104,7 +104,7 @@ func (j *conversionJob) startBatch() {
 			}
 		} else {
 			c.replaceDelegates(position)
-			j.pending = append(j.pending, pendingConversions{items, failedDuration + timeout})
+			j.pending = append(j.pending, pendingConversions{items, failedDuration + max(w.clock.getTime()-startTime, min(timeout, w.router.Network.RequestTimeout))})
 		}
 		j.updateState()
 		w.startBatches()

@@ -238,7 +238,7 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	}
 	timer = startPausableTimer(router, options.timeout, func() { finish(false) })
 	// activityTime is the uptime of the last request or reply.
-	hedgeDelay, activityTime, replyCount := conversionHedgeFactor*router.GetHedgeDelay(), router.Uptime(), 0
+	hedgeDelay, activityTime, requestCount, replyCount := conversionHedgeFactor*router.GetHedgeDelay(), router.Uptime(), 0, 0
 	delegation = router.StartDelegation(c.version, c.position, hedgeDelay, func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		resume := options.clock.startWait(timer)
 		waitEnds = append(waitEnds, resume)
@@ -246,9 +246,9 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 		s.Send(delegate, size, func() wire.Message {
 			resume()
 			sendTime = router.Uptime()
-			activityTime = sendTime
+			activityTime, requestCount = sendTime, requestCount+1
 			return &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
-		}, func(message wire.Message, _ error) {
+		}, func(message wire.Message, err error) {
 			resume()
 			reply, isReply := message.(*wire.ConvertReply)
 			if options.clock.recordResult(isReply); isReply {
@@ -257,6 +257,11 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 				if replyCount++; replyCount == wire.DelegateCount-1 {
 					options.onLatency(activityTime - sendTime)
 				}
+			}
+			// If none of several delegates has replied in time, the link may be full, and further requests would keep it so.
+			if options.getMinHedgeDelay != nil && errors.Is(err, host.ErrTimeout) && replyCount == 0 && requestCount >= wire.DelegateCount {
+				finish(false)
+				return
 			}
 			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
 		})
