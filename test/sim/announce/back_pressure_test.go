@@ -214,6 +214,10 @@ func TestWaitingWriteDisclosesNothingAfterItsKeyspaceIsDropped(t *testing.T) {
 				send(&wire.ReserveReply{Context: wire.Context{Keyspace: simtest.OldVersion}, RetryMilliseconds: 1000})
 				return
 			}
+			if intent, isIntent := request.(*wire.Intent); isIntent && isFull && intent.Context.Keyspace == simtest.OldVersion {
+				withoutGrant := *intent
+				withoutGrant.NeedsGrant, request = false, &withoutGrant
+			}
 			if store, isStore := request.(*wire.Store); isStore && store.Context.Keyspace == simtest.OldVersion {
 				storeCount++
 			}
