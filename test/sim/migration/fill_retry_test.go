@@ -109,7 +109,13 @@ func TestDeferredSweepCoversTheRunningPageOfAFill(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.WaitForPhase("prefer-new")
-	n.Run(n.Config.ReannounceInterval / 2)
+	// Pages are up to 28 s apart, and one must defer the late ids before the crash.
+	n.Run(n.Config.ReannounceInterval/2 - 25*time.Second)
+	traffic := n.ObserveWrites(provider)
+	if !n.WaitUntil(time.Minute, func() bool { return traffic.EntryCount > 0 }) {
+		t.Fatal("the fill has sent no page")
+	}
+	n.Run(15 * time.Second)
 	dropsEarly, dropsLate := false, true
 	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
 		store, isStore := request.(*wire.Store)
