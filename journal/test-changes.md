@@ -776,6 +776,7 @@ A model that wrote none of these changes compared the diffs of the simulated, en
 | Planting helpers | They plant deadlines and filter entries too. | As strict. |
 | `ExpectAbsent`, and tests that probe a hold | Their key gets an intent first, so it still needs an absence quorum. | As strict. Three tests of bug 149 had lost that check, and have it again. |
 | `TestRepeatedAndLateAcknowledgementsConfirmNothing`, `TestListingQuorumThatIsCutOffWithinALeaseIsHeld`, `TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly` | The set-up lets the intent pass, or starts the fault at it. | As strict. |
+| `TestWaitingWriteDisclosesNothingAfterItsKeyspaceIsDropped`, `TestDeferredSweepCoversTheRunningPageOfAFill` | The first's full servers also refuse the grant in an intent's reply. The second waits for a page of the fill before its fault. | As strict. Both were changed after a failure of their set-up. |
 | Four mutations of the checker's test | They also remove the intent's equivalent check, which masked them. | The checker still reports each. |
 | Tests of sessions | They recognize rounds and forge pages in the new messages. | As strict. |
 | Two tests that count a returning server's comparisons | They make the stores equal, which they had only assumed. | As strict. |
