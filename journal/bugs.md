@@ -316,3 +316,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |
 | [311](bug-311-slow-first-provider-after-a-crash.md) | stored content is slow for 10 s after a crash under load | partly fixed |
 | [312](bug-312-slow-verification-after-saturated-waves.md) | absence returns late after waves on saturated cores | partly fixed |
+| [313](bug-313-faults-scenario-got-worse.md) | `faults.json` fails worse than at `9970e67` | open |

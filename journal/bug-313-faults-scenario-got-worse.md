@@ -1,0 +1,20 @@
+# Bug 313: `faults.json` fails worse than at `9970e67`
+
+State: open
+
+**Found by** three alternating runs of each commit at full size, on an idle 32-core machine with one disk. No run had a violation.
+
+| Outside faults | `9970e67` | `433b402` |
+|---|---|---|
+| stored lookups `FOUND`, % | 99.99, 100, 100 | 100, 100, 100 |
+| absent lookups `NOT_FOUND`, % | 98.7, 100, 98.3 | 75.9, 83.4, 84.3 |
+| announces `STORED`, % | 100, 100, 100 | 99.3, 100, 100 |
+| new-only reached | always | never |
+| packets in the whole run, millions | 15 to 16 | 31 to 36 |
+| CPU time in the whole run, s | 3,738 to 4,058 | 6,157 to 7,388 |
+
+The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scenario's first 30 s. The whole scenario was not run between that fix and the key filter.
+
+**Cause.** Not traced. Candidates are the syncs of intents on a disk that was [already at its limit](scale-collapse.md), the refreshes of deadlines under a lifetime of 60 s, and pulls of filters under churn.
+
+**Test.** The scenario, which `make test` does not run.
