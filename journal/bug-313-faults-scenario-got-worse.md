@@ -15,6 +15,9 @@ State: open
 
 The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scenario's first 30 s. The whole scenario was not run between that fix and the key filter.
 
-**Cause.** Not traced. Candidates are the syncs of intents on a disk that was [already at its limit](scale-collapse.md), the refreshes of deadlines under a lifetime of 60 s, and pulls of filters under churn.
+**Causes.** There are two. One run of `b1b4ebe` on tmpfs answered all 20,786 lookups outside faults and 99.93% of all, with 15 million packets and 3,727 s of CPU time, but still did not reach new-only.
+
+- The lost availability comes from the disk, which was [already at its limit](scale-collapse.md). Intents add syncs: with a lifetime of 60 s, that run made 547,000 calls to refresh deadlines. Their share of the syncs was not measured.
+- The missing step is not traced. `65e7c55` missed it too, so the waits that a forward step has gained since `9970e67` are the first suspects.
 
 **Test.** The scenario, which `make test` does not run.
