@@ -19,7 +19,7 @@ import (
 
 type runFlags struct {
 	isJSON, isSimulated, hasTimeline bool
-	isControl                        bool
+	isControl, recordsProgress       bool
 	seed                             uint64
 	scale                            float64
 	historyPath                      string
@@ -42,6 +42,7 @@ func newRunCommand() *cobra.Command {
 	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
 	set.BoolVar(&flags.isControl, "control", false, "skip the timeline's faults, and keep its churn and load")
 	addTimelineFlag(command, &flags.hasTimeline)
+	set.BoolVar(&flags.recordsProgress, "record-progress", false, "poll every peer's state, for the command time-table")
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.Float64Var(&flags.scale, "scale", 1, "multiply the peers, records and lookup rates by `FACTOR`")
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
@@ -127,7 +128,7 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 
 func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
 	printLine := func(line string) { command.PrintErrln(line) }
-	options := runner.Options{OnProgress: printLine, IsControl: flags.isControl}
+	options := runner.Options{OnProgress: printLine, IsControl: flags.isControl, RecordsProgress: flags.recordsProgress}
 	var logger *slog.Logger
 	if flags.fleet.IsVerbose {
 		options.OnDetail, logger = printLine, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))

@@ -82,6 +82,7 @@ func (f *Fleet) GetCost() (world.Cost, error) {
 	defer f.retirementMutex.RUnlock()
 	total := f.retired.cost
 	err := broadcast(f, "GetCost", worker.None{}, func(cost world.Cost) { addCost(&total, cost) })
+	total.Host = readHostUsage()
 	return total, err
 }
 

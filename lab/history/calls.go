@@ -52,10 +52,14 @@ type AnnounceResult struct {
 
 // BulkAnnounce is emitted just after an announce of ids that no other event names.
 type BulkAnnounce struct {
-	Provider         Peer `json:"provider"`
-	Start            Time `json:"start"`
-	StoredCount      int  `json:"stored,omitempty"`
-	UnconfirmedCount int  `json:"unconfirmed,omitempty"`
+	Provider Peer `json:"provider"`
+	Start    Time `json:"start"`
+	// Scheduled is when the call was due. It starts later if the provider is stopped or busy with the previous one.
+	Scheduled Time `json:"scheduled,omitempty"`
+	// Group is the scenario's name for the ids.
+	Group            string `json:"group,omitempty"`
+	StoredCount      int    `json:"stored,omitempty"`
+	UnconfirmedCount int    `json:"unconfirmed,omitempty"`
 }
 
 // Withdrawal is emitted just after a provider has withdrawn content ids. A

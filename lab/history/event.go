@@ -34,6 +34,7 @@ type Event struct {
 	Header          *Header          `json:"header,omitempty"`
 	PeerStart       *PeerStart       `json:"peer_start,omitempty"`
 	PeerStop        *PeerStop        `json:"peer_stop,omitempty"`
+	PeerProgress    *PeerProgress    `json:"peer_progress,omitempty"`
 	AnnounceStart   *AnnounceStart   `json:"announce_start,omitempty"`
 	AnnounceEnd     *AnnounceEnd     `json:"announce_end,omitempty"`
 	BulkAnnounce    *BulkAnnounce    `json:"bulk_announce,omitempty"`

@@ -29,6 +29,8 @@ type PeerStart struct {
 	Version Version `json:"version,omitempty"`
 	// Cohort is the scenario's name for the peer's group, if it has one.
 	Cohort string `json:"cohort,omitempty"`
+	// Machine is that of Usage in a run on several machines, and 0 otherwise.
+	Machine int `json:"machine,omitempty"`
 	// Position is the node id as 64 hex digits. Servers must have one.
 	Position string    `json:"position,omitempty"`
 	Disk     DiskState `json:"disk,omitempty"`

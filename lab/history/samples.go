@@ -100,6 +100,8 @@ type Usage struct {
 	CPUTime       time.Duration `json:"cpu,omitempty"`
 	UsageShares
 	Calls callstats.Totals `json:"calls,omitempty"`
+	// Host is nil in the simulator.
+	Host *HostUsage `json:"host,omitempty"`
 	// ReadyTime is when all peers of the machine were first ready, or 0.
 	ReadyTime Time `json:"ready,omitempty"`
 	// IsLast marks the end of the machine's history. PlanDigest then hashes the

@@ -48,7 +48,8 @@ func (r *runner) scheduleBatch(p *backgroundProvider) {
 		return
 	}
 	progress := (float64(p.next-p.first) + p.offset*float64(count)) / float64(p.end-p.first)
-	r.runAt(max(r.getElapsed(), p.group.At.Get()+openloop.ScaleDuration(p.group.Over.Get(), progress)), func() {
+	scheduled := p.group.At.Get() + openloop.ScaleDuration(p.group.Over.Get(), progress)
+	r.runAt(max(r.getElapsed(), scheduled), func() {
 		provider, start := p.slot.node, r.getTime()
 		retry := func() { r.runAfter(time.Second, func() { r.scheduleBatch(p) }) }
 		if !provider.isAvailable() {
@@ -66,7 +67,9 @@ func (r *runner) scheduleBatch(p *backgroundProvider) {
 				return
 			}
 			storedCount := len(slices.DeleteFunc(results, func(result announce.Result) bool { return !result.IsStored }))
-			r.record(history.Event{BulkAnnounce: &history.BulkAnnounce{Provider: provider.getPeer(), Start: start, StoredCount: storedCount, UnconfirmedCount: len(ids) - storedCount}})
+			r.record(history.Event{BulkAnnounce: &history.BulkAnnounce{
+				Provider: provider.getPeer(), Start: start, Scheduled: r.loadStart + scheduled, Group: p.group.Name, StoredCount: storedCount, UnconfirmedCount: len(ids) - storedCount,
+			}})
 			p.next += count
 			r.scheduleBatch(p)
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -155,6 +156,15 @@ func (w *lockstepWorld) Find(id world.NodeID, content world.Content, options wor
 		return
 	}
 	w.World.Find(id, content, options, done)
+}
+
+// GetPeerStatus fails on a node that is still restarting, whose former start might answer.
+func (w *lockstepWorld) GetPeerStatus(id world.NodeID, done func(peer.Status, error)) {
+	if len(w.pending[id].operations) > 0 {
+		w.AfterFunc(0, func() { done(peer.Status{}, world.ErrStopped) })
+		return
+	}
+	w.World.GetPeerStatus(id, done)
 }
 
 // Provide waits for a node that is still restarting.

@@ -46,6 +46,7 @@ type node struct {
 	addresses   []string
 	hasSnapshot bool
 	renewals    renewalState
+	progress    progressState
 
 	// conditions is baseConditions with the faults applied.
 	baseConditions, conditions world.Conditions
@@ -96,6 +97,9 @@ func (r *runner) recordStart(n *node, disk world.DiskMode) *history.PeerStart {
 	start := &history.PeerStart{Peer: n.getPeer(), Role: history.Role(n.role), Version: history.Version(n.version), Disk: diskStates[disk], Addresses: n.addresses}
 	if n.slot != nil {
 		start.Cohort = n.slot.cohort.Name
+	}
+	if r.options.Share != nil {
+		start.Machine = r.getMachine(n)
 	}
 	if n.role == config.RoleServer {
 		start.Position = n.position.String()

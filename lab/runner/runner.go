@@ -39,6 +39,8 @@ type Options struct {
 	// IsControl skips the timeline's actions on nodes, its partitions and its joins. Their
 	// nodes are still drawn, so the churn equals that of the full run up to its first join.
 	IsControl bool
+	// RecordsProgress polls the peers for the events that package timetable needs.
+	RecordsProgress bool
 	// Share, if not nil, limits the run to this machine's part, and must be valid.
 	// The result then has only Warnings and Cost.
 	Share *Share

@@ -27,7 +27,7 @@ func (r *runner) sampleUsage(isLast bool, done func()) {
 	r.world.GetCost(func(cost world.Cost, err error) {
 		if !r.failOnError("read the cost", err) {
 			usage.SentBytes, usage.CPUTime, usage.ResidentBytes, r.cost = cost.ByteCount, cost.CPUTime, cost.ResidentBytes, cost
-			usage.UsageShares, usage.Calls = cost.UsageShares, cost.Calls
+			usage.UsageShares, usage.Calls, usage.Host = cost.UsageShares, cost.Calls, cost.Host
 			r.record(history.Event{Usage: usage})
 			done()
 		}

@@ -28,6 +28,9 @@ func (r *runner) startWarmUp() {
 	spread(r, coordinators, 0, r.startNew, func() {
 		r.startMonitor()
 		r.startProbes()
+		if r.options.RecordsProgress {
+			r.startProgressPolling()
+		}
 		r.repeat(usageInterval, func() { r.sampleUsage(false, func() {}) })
 		spread(r, slots, r.scenario.JoinDuration.Get(), func(s *slot, finish func()) { r.startNew(s.node, finish) }, func() {
 			r.reportProgress("all peers have started")

@@ -145,4 +145,6 @@ type Cost struct {
 	history.UsageShares
 	// Calls has the outbound calls by request type and purpose. A result has them in its timeline.
 	Calls callstats.Totals `json:"-"`
+	// Host is the machine that runs the lab, and nil in virtual time.
+	Host *history.HostUsage `json:"-"`
 }
