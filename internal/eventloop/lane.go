@@ -124,6 +124,7 @@ type lane struct {
 	serviceInterval time.Duration
 	// dispatchTime is that of the last dispatch, or 0 if it emptied the queue.
 	dispatchTime time.Duration
+	served       ServedCounts
 }
 
 func (n *lane) canDispatch() bool {

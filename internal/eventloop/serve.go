@@ -137,8 +137,7 @@ func (l *Loop) reserveCapacity(request *transport.Request, target *lane, now tim
 // dispatch runs handler, unless the caller has timed out.
 func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 	if now-r.arrivalTime > r.Timeout {
-		r.releaseCapacity()
-		r.loop.countExpiry()
+		r.expire()
 		_ = r.Reply(expiryRefusal) // the size is valid
 		return
 	}
@@ -150,16 +149,26 @@ func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 	handler.HandleRequest(caller, r.message, r.sendReply)
 }
 
-func (l *Loop) countExpiry() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.shed.Expired++
-}
-
-func (r *inboundRequest) releaseCapacity() {
+// expire releases the capacity of a request whose caller has timed out.
+func (r *inboundRequest) expire() {
 	r.loop.mutex.Lock()
 	defer r.loop.mutex.Unlock()
 	r.lane.addPending(getShareKey(&r.Request), -1, -r.size)
+	r.loop.shed.Expired++
+}
+
+// finish releases the capacity of an answered request and records its latency. It gives the reply to a read its threshold.
+func (r *inboundRequest) finish(message wire.Message) {
+	now := r.loop.driver.ReadClock()
+	delay := r.QueueDelay + now - r.arrivalTime
+	r.loop.mutex.Lock()
+	defer r.loop.mutex.Unlock()
+	r.lane.addPending(getShareKey(&r.Request), -1, -r.size)
+	r.lane.served.addReply(message, delay)
+	if reply, isRead := message.(*wire.QueryReply); isRead {
+		reply.Threshold = max(r.threshold, r.loop.shedder.AddSample(delay, now))
+		r.loop.readDelay.addSample(delay, now)
+	}
 }
 
 // sendReply has an effect only the first time.
@@ -168,16 +177,7 @@ func (r *inboundRequest) sendReply(message wire.Message) {
 		return
 	}
 	r.isAnswered = true
-	r.releaseCapacity()
-	if reply, isRead := message.(*wire.QueryReply); isRead {
-		now := r.loop.driver.ReadClock()
-		r.loop.mutex.Lock()
-		delay := r.QueueDelay + now - r.arrivalTime
-		minThreshold := r.loop.shedder.AddSample(delay, now)
-		r.loop.readDelay.addSample(delay, now)
-		r.loop.mutex.Unlock()
-		reply.Threshold = max(r.threshold, minThreshold)
-	}
+	r.finish(message)
 	if err := r.Reply(wire.Encode(message)); err != nil {
 		r.loop.logger.Error("cannot send reply", "address", r.From.Address, "error", err)
 		_ = r.Reply(wire.Encode(wire.NewFailure(wire.FailureInternal, "send reply %T: %v", message, err))) // the size is valid

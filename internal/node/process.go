@@ -79,7 +79,7 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}
 	p.registry = prometheus.NewRegistry()
-	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls})
+	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls}, laneCollector{p.loop})
 	return p.startResolver(loopConfig.IsCoordinator)
 }
 
