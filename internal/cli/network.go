@@ -25,7 +25,7 @@ func newNetworkCommand() *cobra.Command {
 		newChangeCommand("replace-coordinator OLD_PEER_ID PEER_ID@HOST:PORT", "Give a coordinator another key or address", cobra.ExactArgs(2), parseReplacement),
 		newChangeCommand("add-coordinators PEER_ID@HOST:PORT...", "Add coordinators, which you start afterwards", cobra.MinimumNArgs(1), parseAddition),
 		newChangeCommand("remove-coordinator PEER_ID", "Remove the last coordinator", cobra.ExactArgs(1), parseRemoval),
-		newRebuildCommand(),
+		newListOperatorsCommand(), newAddOperatorCommand(), newRemoveOperatorCommand(), newRebuildCommand(),
 	)
 	return command
 }
@@ -93,7 +93,7 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 			return err
 		}
 		after := before
-		for ; err == nil && (after.Revision <= before.Revision || !change.IsInForce(after.Coordinators, after.Parameters)); after, err = o.client.GetConfiguration(ctx) {
+		for ; err == nil && (after.Revision <= before.Revision || !change.IsInForce(after.Coordinators, after.Parameters, after.Operators, after.OnCallKeys)); after, err = o.client.GetConfiguration(ctx) {
 			time.Sleep(readyPollInterval)
 		}
 		if err != nil {

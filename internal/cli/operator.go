@@ -76,7 +76,7 @@ func newSigningCommand(usage, summary string, checkArguments cobra.PositionalArg
 			}
 			return run(command, &operator{client, key}, arguments)
 		})
-	command.Flags().StringVar(&keyPath, "operator-key", "", "private key `file` of an operator in the network file (required)")
+	command.Flags().StringVar(&keyPath, "operator-key", "", "private key `file` of an operator (required)")
 	return command
 }
 

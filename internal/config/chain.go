@@ -138,6 +138,6 @@ func (n *Network) Assign(source *Network) {
 			coordinators[index] = n.Coordinators[known]
 		}
 	}
-	n.Coordinators, n.RebuildEpoch = coordinators, source.RebuildEpoch
+	n.Coordinators, n.RebuildEpoch, n.Roles = coordinators, source.RebuildEpoch, source.Roles
 	n.Revision, n.RetainedExpiry, n.HostNames, n.Parameters = source.Revision, source.RetainedExpiry, source.HostNames, source.Parameters
 }

@@ -16,7 +16,7 @@ const minReplaceableCount = 3
 
 // Change is an operator's edit of a running network.
 type Change struct {
-	// Parameters may also have the keys of NewAddition and NewRemoval, which
+	// Parameters may also have the keys of NewAddition, NewRemoval and NewRoleChange, which
 	// earlier releases refuse as unknown.
 	Parameters []Parameter
 	// Replacement, if not nil, takes the index of the coordinator Replaced.
@@ -32,10 +32,12 @@ func (change *Change) Code(c *codec.Codec) {
 	}
 }
 
+var actionReplacer = strings.NewReplacer("_coordinator=", " coordinator ", "_operator=", " operator ", "_on_call_key=", " on-call key ")
+
 func (change *Change) String() string {
 	var parts []string
 	for _, parameter := range change.Parameters {
-		parts = append(parts, strings.Replace(parameter.String(), "_coordinator=", " coordinator ", 1))
+		parts = append(parts, actionReplacer.Replace(parameter.String()))
 	}
 	if change.Replacement != nil {
 		parts = append(parts, fmt.Sprintf("%s replaces coordinator %s", change.Replacement, change.Replaced))
@@ -50,7 +52,7 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 		return nil, err
 	}
 	next := current.NewSuccessor()
-	if err := errors.Join(change.setParameters(next), change.replaceCoordinator(next), change.resizeCommittee(next)); err != nil {
+	if err := errors.Join(change.setParameters(next), change.replaceCoordinator(next), change.resizeCommittee(next), change.assignRoles(next)); err != nil {
 		return nil, err
 	}
 	after, err := next.Override(file)
@@ -75,7 +77,7 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 func (change *Change) setParameters(next *Revision) error {
 	for index, parameter := range change.Parameters {
 		switch err := new(Network).setParameter(parameter); {
-		case parameter.Key == additionKey || parameter.Key == removalKey:
+		case parameter.Key == additionKey || parameter.Key == removalKey || isRoleKey(parameter.Key):
 			continue
 		case err != nil:
 			return err
@@ -107,9 +109,16 @@ func (change *Change) replaceCoordinator(next *Revision) error {
 }
 
 // IsInForce reports whether a configuration has the result of change.
-func (change *Change) IsInForce(coordinators []NamedEndpoint, parameters map[string]string) bool {
+func (change *Change) IsInForce(coordinators []NamedEndpoint, parameters map[string]string, operators, onCallKeys []identity.PeerID) bool {
 	isMissing := func(p Parameter) bool {
+		isNamed := func(id identity.PeerID) bool { return id.String() == p.Value }
 		switch p.Key {
+		case roleKeys[KeyRoleOperator]:
+			return !slices.ContainsFunc(operators, isNamed)
+		case roleKeys[KeyRoleOnCall]:
+			return !slices.ContainsFunc(onCallKeys, isNamed)
+		case roleKeys[KeyRoleNone]:
+			return slices.ContainsFunc(slices.Concat(operators, onCallKeys), isNamed)
 		case additionKey:
 			return !slices.ContainsFunc(coordinators, func(e NamedEndpoint) bool { return e.String() == p.Value })
 		case removalKey:

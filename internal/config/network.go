@@ -16,8 +16,10 @@ type Network struct {
 	// Revision is the sequence of the revision that this is, or 0 for a new network's file.
 	Revision     uint64
 	Coordinators identity.Committee
-	// Operators may sign commands.
+	// Operators is that of the file. Each may sign commands, unless Roles says otherwise.
 	Operators []identity.PeerID
+	// Roles is that of the Revision. No file has it.
+	Roles RoleAssignments
 	// Bootstrap lists servers to ask first. Coordinators are the fallback.
 	Bootstrap []identity.Endpoint
 	// HostNames has the coordinators and bootstrap servers that are given by name.

@@ -71,8 +71,8 @@ func (r *Revision) Authorize(network identity.NetworkID, operator identity.Key) 
 // CheckAuthorization returns an error unless an operator of network has signed the rebuild r.
 func (r *Revision) CheckAuthorization(network *Network) error {
 	switch a := &r.Authorization; {
-	case !slices.Contains(network.Operators, a.Operator):
-		return fmt.Errorf("peer id %s is not an operator in the network file", a.Operator)
+	case network.GetKeyRole(a.Operator) != KeyRoleOperator:
+		return fmt.Errorf("peer id %s is not an operator in the network file, or a command has changed its role", a.Operator)
 	case !a.Operator.Verify(r.newAuthorizationPreimage(network.ID), a.Signature):
 		return fmt.Errorf("the rebuild has no valid signature of operator %s for network %s", a.Operator, network.ID)
 	}

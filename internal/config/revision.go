@@ -21,7 +21,7 @@ const maxParameterCount = 256
 type Revision struct {
 	// Sequence starts at 1, with the network file of the first leader.
 	Sequence uint64
-	// ChangesKeys means that a coordinator's key was replaced, added or removed.
+	// ChangesKeys means that a coordinator's key was replaced, added or removed, or that an operator was added.
 	ChangesKeys bool
 	// Link is the digest of the last earlier revision with ChangesKeys, or empty.
 	Link         []byte
@@ -29,6 +29,7 @@ type Revision struct {
 	// Parameters omits the pacing parameters that no operator has set.
 	Parameters []Parameter
 	Retained   Retention
+	Roles      RoleAssignments
 	// RebuildEpoch is the first epoch of the coordinators' history, or 0 if they were never rebuilt.
 	RebuildEpoch uint64
 	// Certificate has only the surviving coordinator if IsRebuild is true. Authorization is set only then.
@@ -60,8 +61,8 @@ func newRetention(p Parameters) Retention {
 
 func (r *Revision) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &r.Sequence)
-	isRebuilt := r.RebuildEpoch != 0
-	if c.Flags(&r.ChangesKeys, &isRebuilt); isRebuilt {
+	isRebuilt, hasRoles := r.RebuildEpoch != 0, len(r.Roles) > 0
+	if c.Flags(&r.ChangesKeys, &isRebuilt, &hasRoles); isRebuilt {
 		if codec.Uint(c, &r.RebuildEpoch); r.RebuildEpoch == 0 {
 			c.Fail("revision %d has the flag of a rebuild, but the rebuild epoch 0", r.Sequence)
 		}
@@ -73,6 +74,11 @@ func (r *Revision) codeSignedFields(c *codec.Codec) {
 		codec.Uint(c, retained)
 	}
 	codec.Uint(c, &r.Retained.Expiry)
+	if hasRoles { // the encoding and the signatures of earlier releases' revisions stay valid
+		if codec.Slice(c, (*[]RoleAssignment)(&r.Roles), maxAssignmentCount); len(r.Roles) == 0 {
+			c.Fail("revision %d has the flag of roles, but no role", r.Sequence)
+		}
+	}
 }
 
 // Code implements codec.Value.
@@ -113,7 +119,7 @@ func NewFirstRevision(file *Network) *Revision {
 
 // NewSuccessor returns the next revision, without a change or a certificate.
 func (r *Revision) NewSuccessor() *Revision {
-	next := &Revision{Sequence: r.Sequence + 1, Link: r.Link, Coordinators: slices.Clone(r.Coordinators), Parameters: slices.Clone(r.Parameters), Retained: r.Retained, RebuildEpoch: r.RebuildEpoch}
+	next := &Revision{Sequence: r.Sequence + 1, Link: r.Link, Coordinators: slices.Clone(r.Coordinators), Parameters: slices.Clone(r.Parameters), Retained: r.Retained, Roles: r.Roles, RebuildEpoch: r.RebuildEpoch}
 	if r.ChangesKeys {
 		next.Link = r.computeDigest()
 	}
@@ -128,7 +134,7 @@ func (r *Revision) Override(file *Network) (*Network, error) {
 		delete(n.HostNames, coordinator.ID)
 	}
 	n.Revision, n.RetainedExpiry, n.Coordinators = r.Sequence, r.Retained.Expiry, n.AddHostNames(r.Coordinators)
-	n.RebuildEpoch = r.RebuildEpoch
+	n.RebuildEpoch, n.Roles = r.RebuildEpoch, r.Roles
 	n.RequireCertificates = false // as in a revision that lacks the key, whatever a file says
 	for _, parameter := range r.Parameters {
 		if err := n.setParameter(parameter); err != nil && !errors.Is(err, unknownKeyError(parameter.Key)) {

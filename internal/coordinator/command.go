@@ -43,14 +43,14 @@ func isGovernorCommand(kind policy.CommandKind) bool {
 }
 
 func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
-	switch {
-	case c.leader == nil: // a follower's file and software do not count
-	case !c.isOperator(command.Operator):
-		return wire.NewFailure(wire.FailureForbidden, "peer id %s is not an operator in the network files of a majority of the coordinators", command.Operator)
-	case !command.Verify(c.network.ID):
+	if c.leader == nil { // a follower's file and software do not count
+		return nil
+	}
+	failure := c.checkSigner(command)
+	if failure == nil && !command.Verify(c.network.ID) {
 		return wire.NewFailure(wire.FailureInvalid, "the command has no valid signature of operator %s for network %s", command.Operator, c.network.ID)
 	}
-	return nil
+	return failure
 }
 
 func (l *leader) queueCommand(command *policy.Command, reply func(wire.Message)) {
@@ -66,6 +66,10 @@ func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 		q.queued = q.queued[1:]
 		if l.roster.HasCommand(pending.command) { // a retry after a lost reply or a change of leader
 			pending.reply(pending.result)
+			continue
+		}
+		if failure := l.checkSigner(pending.command); failure != nil { // its key has been removed since it was queued
+			pending.reply(l.refuseCommand(pending.command, failure))
 			continue
 		}
 		if err := l.roster.CheckCommand(pending.command); err != nil {
@@ -88,7 +92,9 @@ func (l *leader) evaluateCommand(command *policy.Command, entry *roster.Entry) (
 	state = l.roster.GetGovernorState()
 	switch {
 	case command.Kind == policy.CommandConfigure:
-		entry.Reconfiguration, err = l.proposeChange(command.Change)
+		if err = l.checkAssignments(command); err == nil {
+			entry.Reconfiguration, err = l.proposeChange(command.Change)
+		}
 	case command.Kind == policy.CommandRevoke:
 		err = l.checkOperatorTime(command.Revocation.Time)
 	case command.Kind.HasSelection():

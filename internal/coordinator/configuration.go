@@ -94,7 +94,7 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 		return nil, err
 	}
 	if next.ChangesKeys && len(revisions) >= config.MaxRevisionCount-1 {
-		return nil, fmt.Errorf("the network has changed its coordinators' keys %d times, which is the limit", len(revisions))
+		return nil, fmt.Errorf("the network has changed its coordinators' keys or added operators %d times, which is the limit", len(revisions))
 	}
 	// A retired coordinator stops voting at once, so the others must be a quorum of Raft too.
 	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool {

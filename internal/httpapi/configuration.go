@@ -16,8 +16,9 @@ type Configuration struct {
 	Revision     uint64                 `json:"revision"`
 	Coordinators []config.NamedEndpoint `json:"coordinators"`
 	Parameters   map[string]string      `json:"parameters"`
-	// Operators is those of the coordinators that answered.
-	Operators []identity.PeerID `json:"operators"`
+	// Operators is those of the coordinators that answered, as signed commands have changed them.
+	Operators  []identity.PeerID `json:"operators"`
+	OnCallKeys []identity.PeerID `json:"on_call_keys"`
 	// File is a network file for new peers and coordinators.
 	File string `json:"file"`
 }
@@ -29,6 +30,7 @@ func (a *api) getConfiguration(r *http.Request) (any, error) {
 	}
 	file, err := config.EncodeNetwork(network)
 	response := Configuration{Revision: network.Revision, Coordinators: network.NameEndpoints(network.Coordinators), Parameters: map[string]string{}, Operators: append([]identity.PeerID{}, network.Operators...), File: string(file)}
+	response.OnCallKeys = network.Roles.ListKeys(config.KeyRoleOnCall)
 	for _, parameter := range network.ListParameters() {
 		response.Parameters[parameter.Key] = parameter.Value
 	}

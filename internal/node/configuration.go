@@ -70,13 +70,13 @@ func (p *process) getCoordinators() identity.Committee {
 
 // GetConfiguration returns the network file as the latest revision overrides it.
 // It first asks a coordinator for newer revisions, and does without if none answers.
-// The operators are those of the coordinators that answer.
+// The operators are those of the coordinators that answer, as signed commands have changed them.
 func (p *process) GetConfiguration(ctx context.Context) (*config.Network, error) {
 	return await(ctx, p, func(done func(*config.Network, error)) func() {
 		p.coordinators.RefreshConfiguration(p.configuration, func() {
 			p.coordinators.FetchOperators(p.live, func(operators []identity.PeerID) {
 				network := p.configuration.GetChain().GetNetwork().Clone()
-				network.Operators = operators
+				network.Operators = network.Roles.SelectOperators(operators)
 				done(network, nil)
 			})
 		})

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+func parseRoleChange(role config.KeyRole, arguments []string) (*config.Change, error) {
+	keys, err := parseAll("argument", arguments, identity.ParsePeerID)
+	return config.NewRoleChange(role, keys...), err
+}
+
+func newAddOperatorCommand() *cobra.Command {
+	var isOnCall bool
+	command := newChangeCommand("add-operator PEER_ID...", "Let keys sign commands", cobra.RangeArgs(1, config.MaxOperatorCount), func(arguments []string) (*config.Change, error) {
+		if isOnCall {
+			return parseRoleChange(config.KeyRoleOnCall, arguments)
+		}
+		return parseRoleChange(config.KeyRoleOperator, arguments)
+	})
+	command.Flags().BoolVar(&isOnCall, "on-call", false, `allow only "membership declare-crashed"`)
+	return command
+}
+
+func newRemoveOperatorCommand() *cobra.Command {
+	return newChangeCommand("remove-operator PEER_ID...", "Revoke the keys of operators or of on-call staff", cobra.RangeArgs(1, config.MaxOperatorCount), func(arguments []string) (*config.Change, error) {
+		return parseRoleChange(config.KeyRoleNone, arguments)
+	})
+}
+
+// keyList is the output of "network operators".
+type keyList struct {
+	Operators  []identity.PeerID `json:"operators"`
+	OnCallKeys []identity.PeerID `json:"on_call_keys"`
+}
+
+func newListOperatorsCommand() *cobra.Command {
+	var isJSON bool
+	command := NewAPICommand("operators", "List the keys that may sign commands", cobra.NoArgs, func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+		ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
+		defer cancel()
+		if _, err := client.GetNetworkStatus(ctx); err != nil { // without coordinators the list lacks the keys of their files
+			return err
+		}
+		configuration, err := client.GetConfiguration(ctx)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return PrintJSON(command, keyList{configuration.Operators, configuration.OnCallKeys})
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "KEY\tROLE")
+		for _, id := range configuration.Operators {
+			fmt.Fprintf(table, "%s\toperator\n", id)
+		}
+		for _, id := range configuration.OnCallKeys {
+			fmt.Fprintf(table, "%s\ton-call\n", id)
+		}
+		return table.Flush()
+	})
+	AddJSONFlag(command, &isJSON)
+	return command
+}
