@@ -16,6 +16,7 @@ import (
 type passRunner interface {
 	Advance(input completeness.Input)
 	HasPassed() bool
+	IsOnSchedule() bool
 	GetCheckpoint() *completeness.Checkpoint
 	GetStatus() *completeness.Status
 }
@@ -29,22 +30,24 @@ func (g *governor) Lead(h host.Host) policy.Governor {
 	}
 }
 
-// mayOldHaveRecords reports whether v1 can have unexpired records although v2 is complete.
+// mayOldHaveRecords reports whether v1 can have unexpired records although v2 is complete or v1 writes have stopped.
 func (s *state) mayOldHaveRecords(input *planInput) bool {
 	isExpired := input.awaitsComplete || s.planner.noticeTimer.hasExpired(input.now.Subtract(input.horizon))
 	return input.latest.Populated.Contains(oldVersion) && (!input.isOldStopped() || !isExpired)
 }
 
-// isStopAwaitingConversion reports whether the gate to NewOnly will let v1 writes stop before v2 is complete.
-// It does not depend on the validity of one reading, since a pass can take hours.
+// isStopAwaitingConversion reports whether the gate to NewOnly may let v1 writes stop, before v2 is complete, within
+// the time of one page. It counts missing peers as upgraded, so that the pass overlaps with the wait for them.
 func (g *governor) isStopAwaitingConversion(s *state, input *planInput) bool {
+	gate, leadTime := s.getGate(NewOnly), g.parameters.GetLeaseBound()+completeness.GetPageTimeout(g.parameters)
 	return input.phase == PreferNew && !input.isOldStopped() && !input.awaitsComplete && !input.latest.Complete.Contains(newVersion) &&
-		!s.isHeld && !s.isAwaitingEnforcement(input) && s.getGate(NewOnly).isOpen(g.getForwardDwell()-g.parameters.GetLeaseBound())
+		!s.isHeld && !s.isAwaitingEnforcement(input) && gate.below.count == 0 && gate.above.duration >= g.getForwardDwell()-leadTime
 }
 
-// canStopOldWrites reports whether v2 has every record whose renewals in v1 would end.
+// canStopOldWrites reports whether v2 has every record whose renewals in v1 would end, or holders
+// convert them at a rate that ends long before their leases.
 func (s *state) canStopOldWrites(input *planInput) bool {
-	return input.isOldStopped() || input.latest.Complete.Contains(newVersion) || s.isConverted
+	return input.isOldStopped() || input.latest.Complete.Contains(newVersion) || s.isConversionOnSchedule
 }
 
 // getConversionGoal returns what the pass over v1 is for. None runs during the horizon, in which
@@ -58,7 +61,7 @@ func (g *governor) getConversionGoal(s *state, input *planInput) completeness.Go
 		goal.Purpose = completeness.PurposeMark
 	case g.isStopAwaitingConversion(s, input):
 		goal.Purpose = completeness.PurposeStop
-	case isComplete && s.mayOldHaveRecords(input):
+	case (isComplete || input.isOldStopped()) && s.mayOldHaveRecords(input):
 		goal.Purpose = completeness.PurposeRefresh
 	}
 	return goal
@@ -96,9 +99,8 @@ func (g *governor) advancePasses(s *state, input *planInput, observation *policy
 		}
 		return runner.HasPassed()
 	}
-	isConverted := hasPassed(g.conversion, conversion, &s.conversion)
-	s.isConverted = g.isStopAwaitingConversion(s, input) && (s.isConverted || isConverted)
-	input.isNewProven = isConverted && conversion.Purpose == completeness.PurposeMark
+	input.isNewProven = hasPassed(g.conversion, conversion, &s.conversion) && conversion.Purpose == completeness.PurposeMark
+	s.isConversionOnSchedule = g.isStopAwaitingConversion(s, input) && (s.isConversionOnSchedule || g.conversion != nil && g.conversion.IsOnSchedule())
 	input.isFillPending = !hasPassed(g.fillCheck, fillCheck, &s.fillCheck) && fillCheck.Purpose != completeness.PurposeNone
 }
 

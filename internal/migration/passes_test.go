@@ -26,6 +26,8 @@ func (f *fakeRunner) HasPassed() bool {
 	return f.input.Goal.Purpose != completeness.PurposeNone && f.GetStatus() == nil
 }
 
+func (f *fakeRunner) IsOnSchedule() bool { return f.HasPassed() }
+
 func (f *fakeRunner) GetCheckpoint() *completeness.Checkpoint { return nil }
 
 func (f *fakeRunner) GetStatus() *completeness.Status {

@@ -35,8 +35,8 @@ type state struct {
 	waivedProviders []identity.PeerID
 	// conversion and fillCheck are the progress of the passes over v1 and v2, or nil.
 	conversion, fillCheck *completeness.Checkpoint
-	// isConverted means that a pass over v1 has ended since the step to NewOnly began to wait for one.
-	isConverted bool
+	// isConversionOnSchedule means that a pass over v1 has been on schedule since the step to NewOnly began to wait for one.
+	isConversionOnSchedule bool
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
@@ -102,7 +102,7 @@ func (s *state) Code(c *codec.Codec) {
 	} else if formatVersion > 2 {
 		codec.Optional(c, &s.conversion)
 		codec.Optional(c, &s.fillCheck)
-		c.Flags(&s.isConverted)
+		c.Flags(&s.isConversionOnSchedule)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A pass has one range for each serversPerRange servers, and one request in flight for each range.
+	// A pass has one range for each serversPerRange servers, and works on one page of each range.
 	serversPerRange = 4
 	minRangeCount   = 4
 	maxRangeCount   = 4096
@@ -25,7 +25,7 @@ type Purpose uint8
 const (
 	// PurposeNone runs no pass.
 	PurposeNone Purpose = iota
-	// PurposeStop lets v1 writes stop before v2 is complete.
+	// PurposeStop lets v1 writes stop before v2 is complete, once it is on schedule.
 	PurposeStop
 	// PurposeMark lets a keyspace be marked complete.
 	PurposeMark

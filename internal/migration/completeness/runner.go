@@ -23,18 +23,17 @@ import (
 const (
 	newVersion keyspace.Version = 2
 
-	// timeoutFactor is the request timeouts that a server has for one page.
-	timeoutFactor = 20
 	// neighborCount servers on each side of a position include its replica set.
 	neighborCount = 6 * keyspace.ReplicaCount
 	// minChoiceCount is the closest upgraded replicas among which a request picks one.
 	minChoiceCount = 3
-	// refreshesPerMargin passes begin within the outage that a provider's leases allow for.
-	refreshesPerMargin = 3
 	// maxRefreshAttemptCount is the replies with misses after which PurposeRefresh leaves a page to its next pass.
 	maxRefreshAttemptCount = 3
 	// retriesPerInterval bounds the delay of a retry to this part of the repair interval.
 	retriesPerInterval = 4
+	// An epoch requests pages for one in startDivisor ranges, or for minStartCount if that is more.
+	startDivisor  = 8
+	minStartCount = 32
 )
 
 // Input is what the governor knows in one epoch.
@@ -48,7 +47,7 @@ type Input struct {
 	Checkpoint *Checkpoint
 }
 
-// task is the part of one range that is still to be scanned.
+// task is the part of one range that is still to be scanned. Each page has its own.
 type task struct {
 	bounds record.Range
 	// attemptCount is the failures of its first page, and misses those of the latest reply.
@@ -57,7 +56,10 @@ type task struct {
 	// blockedCount is the records of that reply.
 	blockedCount int
 	dueTime      time.Duration
-	isRunning    bool
+	// runningCount is the requests in flight. The latest was sent to server at requestTime.
+	runningCount int
+	server       identity.PeerID
+	requestTime  time.Duration
 	// hasNoHolder means that no replica of the page is upgraded.
 	hasNoHolder bool
 }
@@ -69,6 +71,11 @@ type pass struct {
 	tasks []*task
 	// updateTime is that of the last reply.
 	updateTime time.Duration
+	// replyCount replies of this term have taken replyDuration in all.
+	replyCount    int
+	replyDuration time.Duration
+	// cursor is the index of the range that the next epoch checks first.
+	cursor int
 }
 
 func newPass(checkpoint *Checkpoint, now time.Duration) *pass {
@@ -91,6 +98,8 @@ type Runner struct {
 	// current is nil without a goal.
 	current         *pass
 	waivedProviders []identity.PeerID
+	// epoch is that of the last Advance with a goal.
+	epoch view.Epoch
 }
 
 // NewRunner returns a runner that calls the holders of the keyspace scanned through h.
@@ -113,20 +122,27 @@ func (r *Runner) Advance(input Input) {
 	}
 	hasNewWaiver := len(input.WaivedProviders) > len(r.waivedProviders)
 	r.waivedProviders = slices.Clone(input.WaivedProviders)
-	for index, t := range r.current.tasks {
+	p := r.current
+	for _, t := range p.tasks {
 		if t != nil && hasNewWaiver {
 			t.dueTime = now
 		}
-		if t != nil && !t.isRunning && t.dueTime <= now {
-			r.requestPage(r.current, index, input.Servers)
+	}
+	r.epoch = input.Now
+	startCount := max(minStartCount, len(p.tasks)/startDivisor)
+	for visitCount := 0; visitCount < len(p.tasks) && startCount > 0; visitCount++ {
+		if r.isPageDue(p.cursor) {
+			r.requestPage(p, p.cursor, input.Servers)
+			startCount--
 		}
+		p.cursor = (p.cursor + 1) % len(p.tasks)
 	}
 }
 
 // isRefreshDue lets a pass that advances end first. One that only retries is replaced, so that no range delays the others.
 func (r *Runner) isRefreshDue(now view.Epoch) bool {
-	p, period := r.current, (r.parameters.RecordLifetime-r.parameters.ReannounceInterval)/refreshesPerMargin
-	return p.Goal.Purpose == PurposeRefresh && now.Since(p.startEpoch) >= period &&
+	p := r.current
+	return p.Goal.Purpose == PurposeRefresh && now.Since(p.startEpoch) >= r.getMargin()/periodsPerMargin &&
 		!slices.ContainsFunc(p.tasks, func(t *task) bool { return t != nil && t.attemptCount < maxRefreshAttemptCount })
 }
 
@@ -137,14 +153,19 @@ func (r *Runner) requestPage(p *pass, index int, servers []policy.Server) {
 		r.postpone(t)
 		return
 	}
-	server := candidates[r.host.Random().IntN(min(minChoiceCount+t.attemptCount, len(candidates)))]
+	server := r.chooseHolder(t, candidates)
 	request := &wire.Scan{Keyspace: r.scanned, Bounds: t.bounds, WaivedProviders: r.waivedProviders, NeedsQuorum: p.Goal.Purpose != PurposeRefresh}
-	t.isRunning = true
-	host.Call(r.host, server, request, timeoutFactor*r.parameters.RequestTimeout, func(reply *wire.ScanReply, err error) {
-		if t.isRunning = false; err != nil || !isValidReply(reply, t.bounds) {
+	requestTime := r.host.Uptime()
+	t.runningCount, t.server, t.requestTime = t.runningCount+1, server.ID, requestTime
+	host.Call(r.host, server, request, GetPageTimeout(r.parameters), func(reply *wire.ScanReply, err error) {
+		if t.runningCount--; p.tasks[index] != t { // another request has finished the page
+			return
+		}
+		if err != nil || !isValidReply(reply, t.bounds) {
 			r.postpone(t)
 			return
 		}
+		p.replyCount, p.replyDuration = p.replyCount+1, p.replyDuration+r.host.Uptime()-requestTime
 		p.updateTime, p.convertedCount = r.host.Uptime(), p.convertedCount+reply.ConvertedCount
 		if len(reply.Misses) > 0 && (request.NeedsQuorum || t.attemptCount+1 < maxRefreshAttemptCount) {
 			t.misses, t.blockedCount = reply.Misses, reply.CheckedCount
@@ -154,10 +175,21 @@ func (r *Runner) requestPage(p *pass, index int, servers []policy.Server) {
 		if p.checkedCount += reply.CheckedCount; len(reply.Next) == 0 {
 			p.tasks[index], p.progress[index] = nil, finishedProgress
 		} else {
-			*t = task{bounds: record.Range{Lower: reply.Next, Upper: t.bounds.Upper}}
+			p.tasks[index] = &task{bounds: record.Range{Lower: reply.Next, Upper: t.bounds.Upper}}
 			p.progress[index] = p.getProgress(record.GetOffset(getPosition(reply.Next)))
 		}
 	})
+}
+
+// chooseHolder avoids the server of the latest request for t, and those whose renewals are late.
+func (r *Runner) chooseHolder(t *task, candidates []*policy.Server) identity.Endpoint {
+	preferred := slices.DeleteFunc(slices.Clone(candidates), func(server *policy.Server) bool {
+		return server.Endpoint.ID == t.server || server.Silence > 2*r.parameters.RenewInterval
+	})
+	if len(preferred) > 0 {
+		candidates = preferred
+	}
+	return candidates[r.host.Random().IntN(min(minChoiceCount+t.attemptCount, len(candidates)))].Endpoint
 }
 
 // postpone doubles the delay after each attempt.
@@ -178,7 +210,7 @@ func getPosition(bound []byte) (position keyspace.Position) {
 }
 
 // findUpgradedReplicas returns those of the replicas of position in scanned that are members of v2, closest first.
-func findUpgradedReplicas(servers []policy.Server, scanned keyspace.Version, position keyspace.Position) (upgraded []identity.Endpoint) {
+func findUpgradedReplicas(servers []policy.Server, scanned keyspace.Version, position keyspace.Position) (upgraded []*policy.Server) {
 	type replica struct {
 		*policy.Server
 		position keyspace.Position
@@ -195,7 +227,7 @@ func findUpgradedReplicas(servers []policy.Server, scanned keyspace.Version, pos
 	slices.SortFunc(replicas, func(a, b replica) int { return position.CompareDistance(&a.position, &b.position) })
 	for _, r := range replicas[:min(len(replicas), keyspace.ReplicaCount)] {
 		if r.Listed.Contains(newVersion) {
-			upgraded = append(upgraded, r.Endpoint)
+			upgraded = append(upgraded, r.Server)
 		}
 	}
 	return upgraded

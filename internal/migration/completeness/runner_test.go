@@ -30,7 +30,10 @@ type fakeHolders struct {
 	pageSpan   uint64
 	// editReply, if not nil, may change a reply, or fail its call.
 	editReply func(*wire.Scan, *wire.ScanReply) error
-	replies   []func()
+	// isSilent, if not nil, selects the requests that never end.
+	isSilent     func(identity.Endpoint) bool
+	requestCount int
+	replies      []func()
 	// scanned has the pages that were answered without a miss.
 	scanned []record.Range
 }
@@ -53,7 +56,10 @@ func (f *fakeHolders) Uptime() time.Duration { return f.now }
 
 func (f *fakeHolders) Random() *rand.Rand { return f.random }
 
-func (f *fakeHolders) Call(_ identity.Endpoint, request wire.Message, _ host.CallOptions, done func(wire.Message, error)) func() {
+func (f *fakeHolders) Call(to identity.Endpoint, request wire.Message, _ host.CallOptions, done func(wire.Message, error)) func() {
+	if f.requestCount++; f.isSilent != nil && f.isSilent(to) {
+		return func() {}
+	}
 	scan, reply := request.(*wire.Scan), &wire.ScanReply{CheckedCount: 1}
 	page, first := scan.Bounds, record.GetOffset(getPosition(scan.Bounds.Lower))
 	if next := record.GetFirstPosition(first + f.pageSpan); first+f.pageSpan > first && (len(page.Upper) == 0 || record.GetOffset(next) < record.GetOffset(getPosition(page.Upper))) {
@@ -134,7 +140,7 @@ func TestPassCountsForNoOtherGoal(t *testing.T) {
 	for _, other := range []Goal{{Purpose: PurposeStop, Deadline: 1}, {Purpose: PurposeMark, Deadline: 2}} {
 		f := newFakeHolders(16, 1<<61)
 		first, second := NewRunner(f, &f.parameters, 1), NewRunner(f, &f.parameters, 1)
-		if f.runEpochs(first, 2, other, nil); !first.HasPassed() {
+		if f.runEpochs(first, int(first.getMargin()/f.parameters.EpochInterval), other, nil); !first.HasPassed() {
 			t.Fatalf("the pass is at %+v, expected its end", first.GetStatus())
 		}
 		f.runEpochs(second, 1, markGoal, first.GetCheckpoint())
