@@ -184,8 +184,8 @@ func TestRefreshRepeatsBesideAMissAndAFailingRange(t *testing.T) {
 		}
 		return nil
 	}
-	if f.runEpochs(NewRunner(f, &f.parameters, 1), 350, Goal{Purpose: PurposeRefresh}, nil); afterMissCount != 4 {
-		t.Errorf("the page after the miss was scanned %d times in 350 s, expected every 100 s", afterMissCount)
+	if f.runEpochs(NewRunner(f, &f.parameters, 1), 375, Goal{Purpose: PurposeRefresh}, nil); afterMissCount != 4 {
+		t.Errorf("the page after the miss was scanned %d times in 375 s, expected in the middle of every 100 s", afterMissCount)
 	}
 }
 
