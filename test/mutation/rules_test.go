@@ -65,7 +65,7 @@ var ruleMutations = []ruleMutation{
 	{"the loss of authority at a dormant claim", "test/sim/announce", "TestClaimIsDormantAfterItsDeadlineUntilARefresh", replacement{"internal/replication/readpath/read.go", "snapshot = snapshot.OmitKeys(r.dormancy.keys)", "_ = snapshot"}},
 	{"the deadline of a renewal", "test/sim/announce", "TestLeaseBeyondTheDeadlineIsNotAcknowledged", replacement{"internal/replication/writepath/extend.go", "deadlines.IsShort(position, lease.Expiry)", "false"}},
 	{"the deadline of a resend", "test/sim/announce", "TestLeaseBeyondTheDeadlineIsNotAcknowledged", replacement{"internal/replication/writepath/deadlines.go", "deadlines.IsShort(r.Position, r.Lease.Expiry) || ", ""}},
-	{"the refresh of deadlines", "test/sim/announce", "TestHoldersRefreshEachLiveKeyOnceInHalfAHorizon", replacement{"internal/replication/refresh/selector.go", "return !entry.IsWithdrawn && ", "return false && "}},
+	{"the refresh of deadlines", "test/sim/announce", "TestHoldersRefreshEachLiveKeyOnceInHalfAHorizon", replacement{"internal/replication/refresh/selector.go", "entry.IsWithdrawn || count > 0", "true || count > 0"}},
 	{"the confirmation of a refresh", "test/sim/announce", "TestHoldersRefreshEachLiveKeyOnceInHalfAHorizon", replacement{"internal/replication/refresh/refresh.go", "intent.SendConfirmation(rf.GetCredential(v), done)", "done()"}},
 	{"the quorum of a refresh", "test/sim/announce", "TestRefreshNeedsAMajority", replacement{"internal/announce/confirm/intent.go", "t.tally.acknowledgedCount", "t.tally.acknowledgedCount+1"}},
 	{"the refresh after a revision", "test/sim/announce", "TestRaisedLifetimeNeedsNoResend", replacement{"internal/replication/holder.go", "h.refresher.CheckRetention()", ""}},
