@@ -76,11 +76,15 @@ func (p *Peer) Find(ctx context.Context, id cid.Cid, options *FindOptions) (Find
 		}
 	}
 	found, err := p.node.Find(ctx, id.Hash(), lookupOptions)
+	return newFindResult(found), err
+}
+
+func newFindResult(found lookup.Result) FindResult {
 	result := FindResult{Outcome: Outcome(found.Outcome), IsPartial: found.IsPartial, Reason: found.Reason}
 	for _, provider := range found.Providers {
 		result.Providers = append(result.Providers, newProvider(provider))
 	}
-	return result, err
+	return result
 }
 
 func newProvider(found lookup.Provider) Provider {

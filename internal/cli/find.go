@@ -15,8 +15,12 @@ import (
 
 func newFindCommand() *cobra.Command {
 	timeout, isJSON, isTraced := lookup.DefaultTimeout, false, false
-	command := NewAPICommand("find CID", "Find the providers of a content id", cobra.ExactArgs(1),
+	list := &listFinder{}
+	command := NewAPICommand("find (CID | --from-file FILE)", "Find the providers of content ids", cobra.MatchAll(list.input.validateArguments, cobra.MaximumNArgs(1)),
 		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
+			if list.timeout, list.isJSON = timeout, isJSON; len(arguments) == 0 {
+				return list.run(command, client)
+			}
 			id, err := contentid.Parse(arguments[0])
 			if err != nil {
 				return markInvalidInput(err)
@@ -51,7 +55,10 @@ func newFindCommand() *cobra.Command {
 		})
 	AddTimeoutFlag(command, &timeout, "how long to look before reporting unavailable")
 	command.Flags().BoolVar(&isTraced, "trace", false, "show each request, its reply and the reason for the outcome")
-	AddJSONFlag(command, &isJSON)
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object for each content id")
+	command.Flags().BoolVar(&list.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if only that is a terminal)")
+	list.input.addFlag(command)
+	command.MarkFlagsMutuallyExclusive("from-file", "trace")
 	return command
 }
 

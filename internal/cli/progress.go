@@ -27,9 +27,13 @@ type progressBar struct {
 }
 
 func (b *progressBar) draw(progress httpapi.ProvideProgress) {
-	fraction := min(max(float64(progress.Processed)/float64(max(progress.Accepted, 1)), 0), 1)
+	b.drawCounts(progress.Processed, progress.Accepted, fmt.Sprintf("saved %d, announced %d", progress.Accepted, progress.Processed))
+}
+
+func (b *progressBar) drawCounts(finishedCount, totalCount int, caption string) {
+	fraction := min(max(float64(finishedCount)/float64(max(totalCount, 1)), 0), 1)
 	filled := strings.Repeat("#", int(fraction*progressBarWidth))
-	fmt.Fprintf(b.output, "\r[%-*s] %3d%%  saved %d, announced %d", progressBarWidth, filled, int(100*fraction), progress.Accepted, progress.Processed)
+	fmt.Fprintf(b.output, "\r[%-*s] %3d%%  %s", progressBarWidth, filled, int(100*fraction), caption)
 	b.isDrawn = true
 }
 

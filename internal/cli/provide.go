@@ -70,7 +70,7 @@ func newProvideCommand() *cobra.Command {
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
 	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless a list is empty or has an error")
 	command.Flags().BoolVarP(&p.isConfirmed, "yes", "y", false, fmt.Sprintf("let --replace withdraw more than %d%% of the ids, or more than %d, for a list from a pipe", maxUnconfirmedPercent, maxUnconfirmedCount))
-	command.AddCommand(newProvideStatusCommand(), newProvideListCommand())
+	command.AddCommand(newProvideStatusCommand(), newProvideListCommand(), newProvideVerifyCommand())
 	return command
 }
 

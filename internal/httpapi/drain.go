@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -51,5 +52,5 @@ func (a *api) trackForDrain(next http.Handler) http.Handler {
 }
 
 func isOpenEnded(path string) bool {
-	return path == provideListPath || path == providedPath || isProfilePath(path)
+	return slices.Contains([]string{provideListPath, providedPath, findListPath, verifyPath}, path) || isProfilePath(path)
 }

@@ -41,6 +41,8 @@ var testEndpoint = identity.Endpoint{ID: identity.NewKey([32]byte{1}).ID(), Addr
 
 // mockPeer implements Peer. Its calls fail with err.
 type mockPeer struct {
+	// Peer is nil, and stands for the methods that no test calls.
+	Peer
 	find    func(context.Context, lookup.Options) lookup.Result
 	err     error
 	command policy.Command

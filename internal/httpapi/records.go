@@ -31,11 +31,15 @@ func (a *api) find(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	response := FindResponse{CID: r.PathValue("cid"), Outcome: result.Outcome, Providers: []Provider{}, IsPartial: result.IsPartial, Reason: result.Reason, Trace: result.Trace}
+	return newFindResponse(r.PathValue("cid"), result), nil
+}
+
+func newFindResponse(id string, result lookup.Result) FindResponse {
+	response := FindResponse{CID: id, Outcome: result.Outcome, Providers: []Provider{}, IsPartial: result.IsPartial, Reason: result.Reason, Trace: result.Trace}
 	for _, provider := range result.Providers {
 		response.Providers = append(response.Providers, Provider{ID: provider.ID, Addresses: formatAddresses(provider), ExpiresAt: provider.Expiry.UTC()})
 	}
-	return response, nil
+	return response
 }
 
 // formatAddresses relies on Peer.Find to return only valid multiaddrs.

@@ -33,6 +33,8 @@ type route struct {
 func (a *api) getRoutes() []route {
 	routes := slices.Concat(a.getStatusRoutes(), []route{
 		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
+		{"POST " + findListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.findList))},
+		{"POST " + verifyPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.verify))},
 		{"POST " + providePath, accessAdmin, a.requirePeer(jsonHandler(a.provide))},
 		{"POST " + provideListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"GET " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listProvided))},

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
@@ -44,6 +46,8 @@ type Peer interface {
 	Process
 	GetStatus(ctx context.Context) (peer.Status, error)
 	Find(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error)
+	FindStream(ctx context.Context, ids iter.Seq2[cid.Cid, error], options lookup.Options, onResult func(node.StreamedResult)) error
+	VerifyProvided(ctx context.Context, options node.VerifyOptions, onPage func(node.KeyspaceAudit, []*announce.AuditedID) error) ([]node.KeyspaceAudit, error)
 	Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error)
 	StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error)
 	ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error

@@ -21,11 +21,8 @@ const MaxLimit = 10_000
 // None of the four outcomes is an error. Providers have only valid multiaddrs.
 // options.OnProvider runs on the calling goroutine, and may block.
 func (n *Node) Find(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error) {
-	if err := contentid.ValidateMultihash(multihash); err != nil {
+	if err := cmp.Or(contentid.ValidateMultihash(multihash), checkLookupOptions(options)); err != nil {
 		return lookup.Result{}, err
-	}
-	if options.Timeout < 0 || options.Limit < 0 || options.Limit > MaxLimit {
-		return lookup.Result{}, fmt.Errorf("timeout is %s and limit is %d, expected neither negative and a limit of at most %d", options.Timeout, options.Limit, MaxLimit)
 	}
 	onProvider := options.OnProvider
 	if onProvider == nil {
@@ -78,6 +75,13 @@ func (n *Node) runLookup(ctx context.Context, multihash []byte, options lookup.O
 	}
 	result.Providers = providers
 	return result, nil
+}
+
+func checkLookupOptions(options lookup.Options) error {
+	if options.Timeout < 0 || options.Limit < 0 || options.Limit > MaxLimit {
+		return fmt.Errorf("timeout is %s and limit is %d, expected neither negative and a limit of at most %d", options.Timeout, options.Limit, MaxLimit)
+	}
+	return nil
 }
 
 // dropInvalidAddresses is needed because a provider can sign any bytes. It does

@@ -50,6 +50,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.AnswerFilterPull(caller, request, send) })
 		}
+	case *wire.Audit:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.Audit(caller.ID, request, send)
+		}
 	case *wire.Spread:
 		if holder := p.acceptContext(&wire.Context{Keyspace: request.Keyspace}, send); holder != nil {
 			holder.Spread(caller.ID, request, send)
@@ -112,7 +116,7 @@ func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire
 		if query.IsHealthQuery() && holder.IsFull() {
 			reply.FullStore = &wire.FullStore{}
 		}
-		holder.Answer(query, reply, send)
+		holder.AnswerAll(query, reply, send)
 	} else {
 		send(reply)
 	}

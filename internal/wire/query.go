@@ -58,6 +58,8 @@ type Read struct {
 	OmitsHashes bool
 	// NeedsFilter asks for QueryReply.Filter also from a server with authority.
 	NeedsFilter bool
+	// MorePrefixes asks for QueryReply.MoreAnswers. It is ignored beside Multihash or OmitsHashes.
+	MorePrefixes []keyspace.Prefix
 	// Salt is that of the hashes. It must be new for each server.
 	Salt record.PageSalt
 }
@@ -67,9 +69,11 @@ func (m *Read) Code(c *codec.Codec) {
 	m.ReaderVersion.Code(c)
 	codec.Bytes(c, &m.Multihash, record.MaxMultihashLength)
 	codec.Optional(c, &m.After)
-	if c.Flags(&m.NeedsDigests, &m.OmitsHashes, &m.NeedsFilter); m.NeedsHashes() {
+	hasMorePrefixes := len(m.MorePrefixes) > 0
+	if c.Flags(&m.NeedsDigests, &m.OmitsHashes, &m.NeedsFilter, &hasMorePrefixes); m.NeedsHashes() {
 		m.Salt.Code(c)
 	}
+	codeFlaggedSlice(c, hasMorePrefixes, &m.MorePrefixes, MaxMorePrefixCount)
 }
 
 // NeedsHashes reports whether the reply has Digests, as opposed to Labels or Groups.
@@ -257,6 +261,8 @@ type QueryReply struct {
 	Unvalidated *Unvalidated
 	// Filter is set if the read asks for it or a leased replica lacks authority, unless its filter can rule out no key.
 	Filter *FilterAnswer
+	// MoreAnswers has those for the first of Read.MorePrefixes, as many as the server chooses.
+	MoreAnswers []PrefixAnswer
 }
 
 // Unvalidated says that the coordinators have not accepted the server's disk since its start.
@@ -281,7 +287,8 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Contacts, MaxContactCount)
 	codec.Slice(c, &m.MemberRoundTrips, view.MaxMemberCount)
 	hasTimestamp, hasPrekeys := m.Timestamp != nil, m.Prekey.Expiry != 0 || len(m.MemberPrekeys) > 0
-	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated, &hasTimestamp, &hasPrekeys)
+	hasMoreAnswers := len(m.MoreAnswers) > 0
+	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated, &hasTimestamp, &hasPrekeys, &hasMoreAnswers)
 	if codeFlagged(c, hasTimestamp, &m.Timestamp); hasPrekeys {
 		m.Prekey.Code(c)
 		if codec.Slice(c, &m.MemberPrekeys, view.MaxMemberCount); m.Prekey.Expiry == 0 && len(m.MemberPrekeys) == 0 {
@@ -298,6 +305,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Requirements)
 	codec.Optional(c, &m.Unvalidated)
 	codec.Optional(c, &m.Filter)
+	codeFlaggedSlice(c, hasMoreAnswers, &m.MoreAnswers, MaxMorePrefixCount)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -22,7 +22,7 @@ func codeFlagged[T any, P interface {
 	if !isPresent {
 		return
 	}
-	if c.IsDecoding() {
+	if *value == nil { // also after an error in an earlier field
 		*value = new(T)
 	}
 	P(*value).Code(c)

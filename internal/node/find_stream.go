@@ -1,0 +1,172 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+const (
+	// findStreamDelay is how long the ids of a slow input wait for others.
+	findStreamDelay = 50 * time.Millisecond
+	// singleLookupConcurrency bounds the lookups of one stream for the ids that a bulk lookup has left open.
+	singleLookupConcurrency = 256
+)
+
+// StreamedResult is the end of the lookup of one id of a stream.
+type StreamedResult struct {
+	// Index counts the earlier ids of the stream.
+	Index int
+	CID   cid.Cid
+	lookup.Result
+}
+
+// findStream is one call of FindStream.
+type findStream struct {
+	node    *Node
+	options lookup.Options
+	// resultMutex makes the calls of onResult take turns.
+	resultMutex sync.Mutex
+	onResult    func(StreamedResult)
+}
+
+// FindStream looks up any number of ids, in bounded memory. It iterates on the caller's goroutine. onResult runs once for each id, in
+// no particular order, on other goroutines but never concurrently, and may block. options.Timeout applies to each id that needs a
+// lookup of its own. An error or an invalid id ends the input; the earlier ids get their results, and then the error is returned.
+func (n *Node) FindStream(ctx context.Context, ids iter.Seq2[cid.Cid, error], options lookup.Options, onResult func(StreamedResult)) error {
+	if err := checkLookupOptions(options); err != nil {
+		return err
+	}
+	s := &findStream{node: n, options: lookup.Options{Timeout: options.Timeout, Limit: options.Limit}, onResult: onResult}
+	queued, open := make(chan *StreamedResult, lookup.MaxBulkSize), make(chan *StreamedResult, lookup.MaxBulkSize)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error {
+		defer close(open)
+		for isOpen := true; isOpen; {
+			var batch []*StreamedResult
+			batch, isOpen = contentid.ReceiveBatch(ctx, queued, lookup.MaxBulkSize, findStreamDelay)
+			if err := s.findBulk(ctx, batch, open); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+	workers.Go(func() error { return s.findSingly(ctx, open) })
+	inputErr := queueIDs(ctx, ids, queued)
+	return cmp.Or(workers.Wait(), inputErr)
+}
+
+func queueIDs(ctx context.Context, ids iter.Seq2[cid.Cid, error], queued chan<- *StreamedResult) error {
+	defer close(queued)
+	index := 0
+	for id, err := range ids {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := contentid.ValidateMultihash(id.Hash()); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+		select {
+		case queued <- &StreamedResult{Index: index, CID: id}:
+			index++
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// findBulk passes to open the ids of batch that need a lookup of their own.
+func (s *findStream) findBulk(ctx context.Context, batch []*StreamedResult, open chan<- *StreamedResult) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	n, multihashes := s.node, make([][]byte, len(batch))
+	for index, item := range batch {
+		multihashes[index] = item.CID.Hash()
+	}
+	// The buffer holds every id, so a slow caller never blocks the loop.
+	ended := make(chan *StreamedResult, len(batch))
+	cancel, err := evaluate(context.WithoutCancel(ctx), &n.process, func() (func(), error) {
+		n.peer.Router.ExpediteJoin()
+		return n.peer.Finder.FindBulk(multihashes, s.options.Limit, func(index int, result *lookup.Result) {
+			if result != nil {
+				batch[index].Result = *result
+				n.peer.CountLookups(1)
+			}
+			ended <- batch[index]
+		}), nil
+	})
+	if err != nil {
+		return err
+	}
+	defer n.loop.Post(cancel)
+	for range batch {
+		var item *StreamedResult
+		select {
+		case item = <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.loop.Done():
+			return ErrClosed
+		}
+		if item.Outcome != "" && !hasExpiredProvider(item.Providers) {
+			n.metrics.lookups.WithLabelValues(string(item.Outcome)).Inc()
+			for index, provider := range item.Providers {
+				item.Providers[index] = dropInvalidAddresses(provider)
+			}
+			s.passResult(item)
+			continue
+		}
+		select {
+		case open <- item:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// hasExpiredProvider reports whether a result has waited too long for a slow caller.
+func hasExpiredProvider(providers []lookup.Provider) bool {
+	now := time.Now()
+	return slices.ContainsFunc(providers, func(provider lookup.Provider) bool { return !provider.Expiry.After(now) })
+}
+
+func (s *findStream) findSingly(ctx context.Context, open <-chan *StreamedResult) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(singleLookupConcurrency)
+	for item := range open {
+		lookups.Go(func() (err error) {
+			if item.Result, err = s.node.Find(ctx, item.CID.Hash(), s.options); errors.Is(err, flow.ErrQueueFull) {
+				item.Result, err = lookup.Result{Outcome: lookup.Unavailable, Reason: err.Error()}, nil
+			}
+			if err == nil {
+				s.passResult(item)
+			}
+			return err
+		})
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return lookups.Wait()
+}
+
+func (s *findStream) passResult(item *StreamedResult) {
+	s.resultMutex.Lock()
+	defer s.resultMutex.Unlock()
+	s.onResult(*item)
+}
