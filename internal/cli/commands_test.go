@@ -32,7 +32,7 @@ func TestUsageErrorsExitWith2(t *testing.T) {
 		`unknown command "fnd"`:                   {"fnd"},
 		`unknown command "hald"`:                  {"migration", "hald"},
 		"unknown flag: --jsn":                     {"status", api, "--jsn"},
-		"accepts 1 arg(s)":                        {"find", api},
+		"expected either CID arguments or --from-file":                        {"find", api},
 		`invalid CID "Qm"`:                        {"find", api, "Qm"},
 		"expected a positive duration":            {"find", api, cidV0, "--timeout=0s"},
 		"must have the form http://HOST:PORT":     {"find", "--api=ftp://", cidV0},
