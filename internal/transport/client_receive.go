@@ -80,10 +80,13 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 			call.timeoutCount, call.retryCount = 0, 0
 		}
 		if body.timestamp >= call.minRetryTimestamp && call.takeRetry() {
-			if call.minRetryTimestamp = call.timestamp + 1; call.sentToken != header.token {
+			call.minRetryTimestamp = call.timestamp + 1
+			action := call.planRetry(body.receivedFragments)
+			// If the poll has only overtaken a fragment, the reply follows within this round trip.
+			if action == actionTransmit && call.sentToken != header.token {
 				call.recordSetup(time.Now())
 			}
-			return call.planRetry(body.receivedFragments)
+			return action
 		}
 	case kindUpload, kindDownload:
 		if body.offer.ticket != call.ticket {
