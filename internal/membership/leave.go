@@ -38,7 +38,7 @@ func (m *Member) Leave(isPermanent bool, replicate func(done func()), done func(
 	m.state.hasStoppedCleanly = true
 	// The request's counter voids a delayed earlier renewal, and that of any later renewal voids the request.
 	m.state.counter++
-	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
+	request := &wire.Leave{Disk: m.newDisk(m.state.counter), IsPermanent: isPermanent}
 	m.state.counter++
 	attempt, failureCount := m.renewal.attempt, 0
 	var send func()

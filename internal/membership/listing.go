@@ -51,15 +51,20 @@ func (m *Member) IsWithinWriteGrace() bool { return m.config.Host.Uptime() < m.l
 
 // SaveView runs done once the present view is durable, or its save has failed.
 func (m *Member) SaveView(done func()) {
-	v := m.state.view
-	if v == m.savedView {
+	if m.state.view == m.savedView {
 		done()
 		return
 	}
+	m.saveView(func(error) { done() }) // the next renewal reports the error
+}
+
+// saveView saves the whole state, and notes that its view is durable.
+func (m *Member) saveView(done func(error)) {
+	v := m.state.view
 	m.saver.Save(func(err error) {
-		if err == nil { // the next renewal reports the error
+		if err == nil {
 			m.savedView = v
 		}
-		done()
+		done(err)
 	})
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +38,8 @@ type renewal struct {
 	readTime time.Duration
 	// saveStartTime is that of the health check's write in progress, or nil.
 	saveStartTime *time.Duration
+	// savedCounter is the counter that the latest finished health check has made durable, or 0 if its write failed.
+	savedCounter uint64
 	// resumeLeave is a Leave that waits for the coordinators to check the disk, or nil.
 	resumeLeave func()
 }
@@ -57,8 +58,8 @@ func DrawRetryDelay(h host.Host, interval time.Duration, isLeaseLost bool) time.
 	return host.Jitter(h, interval/5)
 }
 
-func (m *Member) getDisk() wire.Disk {
-	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: m.state.counter}
+func (m *Member) newDisk(counter uint64) wire.Disk {
+	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: counter}
 }
 
 // RecordRead notes that the server has served a reader from its store.
@@ -68,9 +69,8 @@ func (m *Member) RecordRead() { m.renewal.readTime = m.config.Host.Uptime() }
 // handler. A server that can do only one of them, or only answer probes, must
 // not renew its lease.
 func (m *Member) checkHealth(done func(error)) {
-	m.renewal.saveStartTime = cmp.Or(m.renewal.saveStartTime, new(m.config.Host.Uptime()))
-	m.saver.Save(func(err error) {
-		if m.renewal.saveStartTime = nil; err != nil {
+	m.saveCounter(func(err error) {
+		if err != nil {
 			done(fmt.Errorf("save the membership state: %w", err))
 			return
 		}
@@ -144,7 +144,7 @@ func (m *Member) logRefusal(failure *wire.Failure) {
 
 func (m *Member) newRenew() *wire.Renew {
 	request := &wire.Renew{
-		Disk:             m.getDisk(),
+		Disk:             m.newDisk(m.renewal.savedCounter),
 		Address:          m.config.Self.Address,
 		Software:         m.config.Software,
 		PolicySequence:   m.config.Directory.getCertifiedSequence(),
@@ -232,7 +232,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	}
 	m.isValidated, m.leaseEnd, m.writeGrace = true, sendTime+m.config.Network.MembershipLease, m.config.Network.WriteGrace
 	m.renewal.certificateTime, m.state.legacyDeadline = grant.CertificateTime, max(m.state.legacyDeadline, grant.LegacyDeadline)
-	m.advanceCounter()
+	m.advanceCounter(request.Disk.Counter)
 	hasNewWaiver := false
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
 		m.isSettled, m.horizon = grant.IsSettled, grant.Horizon
@@ -253,7 +253,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 func (m *Member) reincarnate() {
 	m.state = durableState{incarnation: m.config.Host.Random().Uint64(), rebuildEpoch: rebuildEpoch(m.GetRebuildEpoch()), legacyDeadline: m.state.legacyDeadline}
 	m.isValidated, m.isSettled, m.previous, m.counterState = false, false, nil, counterInherited
-	m.generation++
+	m.generation, m.renewal.savedCounter = m.generation+1, 0
 	m.setView(nil)
 	m.setCoverage(nil)
 }

@@ -142,7 +142,7 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		return fmt.Errorf("open the catalog: %w", err)
 	}
 	n.resources = append(n.resources, catalog)
-	peerConfig.Catalog, peerConfig.State = catalog, disk.NewStateFileOn(fileSystem, filepath.Join(c.DataDirectory, stateName))
+	peerConfig.Catalog, peerConfig.State = catalog, disk.NewCacheFileOn(fileSystem, filepath.Join(c.DataDirectory, stateName))
 	if c.Settings.Role != config.RoleServer {
 		return nil
 	}

@@ -44,7 +44,7 @@ type Config struct {
 	Stores  map[keyspace.Version]store.Records
 	Catalog store.Catalog
 	// State keeps the latest policy and some contacts across restarts.
-	State store.State
+	State store.Cache
 	// ProviderAddresses are the binary multiaddrs in this peer's records.
 	ProviderAddresses [][]byte
 	// MaxAnnounceRate is announce.Config.MaxRate.

@@ -74,7 +74,7 @@ func New(h host.Host, config Config) (*Peer, error) {
 	p.Router = routing.NewRouter(routing.Config{Host: h, Network: config.Network, Directory: directory, Client: client, Self: self, SavedContacts: saved.contacts})
 	relays.Topology = p.Router
 	p.Finder = &lookup.Finder{Router: p.Router, Schemes: config.Software.Schemes}
-	p.saver = store.NewSaver(h.Offload, config.State, p.encodeState)
+	p.saver = p.newSaver(h.Offload, &saved)
 	p.Router.OnRefresh = p.saveState
 	directory.OnPolicy = func() {
 		policy := directory.GetPolicy()

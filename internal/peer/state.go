@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 // maxSavedContactCount leaves some alive after a long time offline.
@@ -73,6 +74,45 @@ func (s *savedState) findNetwork(network *config.Network) *config.Network {
 		return nil
 	}
 	return former
+}
+
+// stateWriter syncs a savedState only if its network or its revisions have changed, since those say
+// whom the peer trusts. With an earlier policy and earlier contacts, it starts as if it had stopped earlier.
+type stateWriter struct {
+	store.Cache
+	// sequence is that of the latest revision in the state being saved. A store.Saver runs one save at a time.
+	sequence uint64
+	// syncedSequence is nil until a state of this network is durable.
+	syncedSequence *uint64
+}
+
+func newStateWriter(cache store.Cache, saved *savedState, network *config.Network) *stateWriter {
+	w := &stateWriter{Cache: cache}
+	if saved.network != nil && identity.NetworkID(*saved.network) == network.ID && saved.revisions != nil {
+		w.syncedSequence = new(saved.revisions.GetSequence())
+	}
+	return w
+}
+
+// SaveState implements store.State, but is durable only as far as the revisions.
+func (w *stateWriter) SaveState(state []byte) error {
+	if w.syncedSequence != nil && *w.syncedSequence == w.sequence {
+		return w.SaveUnsynced(state)
+	}
+	err := w.Cache.SaveState(state)
+	if w.syncedSequence = nil; err == nil {
+		w.syncedSequence = new(w.sequence)
+	}
+	return err
+}
+
+// newSaver takes the state that the peer has started with.
+func (p *Peer) newSaver(offload func(work, done func()), saved *savedState) *store.Saver {
+	writer := newStateWriter(p.config.State, saved, p.config.Network)
+	return store.NewSaver(offload, writer, func() []byte {
+		writer.sequence = p.Router.Directory.Configuration.GetSequence()
+		return p.encodeState()
+	})
 }
 
 func (p *Peer) encodeState() []byte {

@@ -1,6 +1,6 @@
 // Package store defines what peers keep on disk. Every method may block and is
 // safe for concurrent use; state machines call them through Host.Offload. A
-// method that writes returns only once the write is durable.
+// method that writes returns only once the write is durable, except Cache.SaveUnsynced.
 package store
 
 import (
@@ -60,6 +60,14 @@ type State interface {
 	// LoadState returns nil if nothing was saved.
 	LoadState() ([]byte, error)
 	SaveState(state []byte) error
+}
+
+// Cache is a State whose latest changes can be learned again.
+type Cache interface {
+	State
+	// SaveUnsynced is SaveState without a sync. A crash of the process keeps state. A loss of
+	// power may leave an earlier one, but none from before the last SaveState.
+	SaveUnsynced(state []byte) error
 }
 
 // Records is a server's copies in one keyspace. Reads see only durable writes.

@@ -41,12 +41,16 @@ func (i *Injector) runWrite(write func() error) error {
 }
 
 type stateWrapper struct {
-	store.State
+	store.Cache
 	injector *Injector
 }
 
 func (w *stateWrapper) SaveState(state []byte) error {
-	return w.injector.runWrite(func() error { return w.State.SaveState(state) })
+	return w.injector.runWrite(func() error { return w.Cache.SaveState(state) })
+}
+
+func (w *stateWrapper) SaveUnsynced(state []byte) error {
+	return w.injector.runWrite(func() error { return w.Cache.SaveUnsynced(state) })
 }
 
 type recordsWrapper struct {

@@ -79,6 +79,8 @@ type UsageShares struct {
 	// of the other calls that clients make. Only the simulator counts them.
 	WriteBytes      int64 `json:"write_bytes,omitempty"`
 	ClientCallBytes int64 `json:"client_call_bytes,omitempty"`
+	// Syncs is counted only on real processes.
+	Syncs SyncCounts `json:"syncs,omitzero"`
 }
 
 // AddShares adds other to s.
@@ -87,6 +89,7 @@ func (s *UsageShares) AddShares(other UsageShares) {
 	s.CoordinatorCPUTime += other.CoordinatorCPUTime
 	s.WriteBytes += other.WriteBytes
 	s.ClientCallBytes += other.ClientCallBytes
+	s.Syncs.Add(other.Syncs)
 }
 
 // Usage is what the nodes of one machine have used since the origin.

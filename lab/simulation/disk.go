@@ -11,7 +11,8 @@ import (
 const (
 	// fsyncTime is one fsync of a healthy disk.
 	fsyncTime = 500 * time.Microsecond
-	// fsyncsPerCommit is the log and the watermark of a database, or a state file and its directory.
+	// fsyncsPerCommit is the log and the watermark of a database, or a state file and its
+	// directory. A record store syncs only its log.
 	fsyncsPerCommit = 2
 )
 
@@ -35,19 +36,19 @@ func (d Disk) Clone() Disk {
 	return clone
 }
 
-// getCommitCount returns the durable writes so far.
-func (d Disk) getCommitCount() uint64 {
-	count := d.Catalog.GetCommitCount() + d.State.GetCommitCount()
+// getFsyncCount returns the fsyncs of all durable writes so far, if none shared one.
+func (d Disk) getFsyncCount() uint64 {
+	count := fsyncsPerCommit * (d.Catalog.GetCommitCount() + d.State.GetCommitCount())
 	for _, records := range d.Stores {
 		count += records.GetCommitCount()
 	}
 	if log, isCounted := d.Raft.(*countingStorage); isCounted {
-		count += log.commitCount
+		count += fsyncsPerCommit * log.commitCount
 	}
 	return count
 }
 
-// countLogCommits makes getCommitCount include a coordinator's log.
+// countLogCommits makes getFsyncCount include a coordinator's log.
 func (d *Disk) countLogCommits() {
 	if _, isCounted := d.Raft.(*countingStorage); d.Raft != nil && !isCounted {
 		d.Raft = &countingStorage{Storage: d.Raft}
@@ -73,10 +74,10 @@ func (s *countingStorage) Replace(record []byte) error {
 // runDiskWork runs work, and returns the time until all its commits are durable. As in
 // a group commit, work that arrives during an fsync shares the next one.
 func (h *linkedHost) runDiskWork(work func()) time.Duration {
-	before := h.node.Disk.getCommitCount()
+	before := h.node.Disk.getFsyncCount()
 	work()
-	commitCount := h.node.Disk.getCommitCount() - before
-	if commitCount == 0 {
+	fsyncCount := h.node.Disk.getFsyncCount() - before
+	if fsyncCount == 0 {
 		return 0
 	}
 	now, duration := h.getTrueTime(), fsyncTime+h.node.conditions.FsyncDelay
@@ -84,7 +85,7 @@ func (h *linkedHost) runDiskWork(work func()) time.Duration {
 		h.fsyncStartTime = max(now, h.fsyncEndTime)
 		h.fsyncEndTime = h.fsyncStartTime + duration
 	}
-	return h.fsyncStartTime - now + time.Duration(commitCount*fsyncsPerCommit)*duration
+	return h.fsyncStartTime - now + time.Duration(fsyncCount)*duration
 }
 
 // Offload implements host.Host.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/memory"
 )
 
 func TestOffloadedWorkWaitsForTheFsyncsOfItsCommits(t *testing.T) {
@@ -25,6 +27,20 @@ func TestOffloadedWorkWaitsForTheFsyncsOfItsCommits(t *testing.T) {
 			if int(duration/fsyncDelay) != c.expectedFsyncCount {
 				t.Errorf("%d jobs of %d commits took %v, expected %d fsyncs of %v", c.jobCount, c.commitCount, duration, c.expectedFsyncCount, fsyncDelay)
 			}
+		}
+	})
+}
+
+func TestCommitOfARecordStoreTakesOneFsync(t *testing.T) {
+	runWithAndWithoutMachines(t, func(t *testing.T, w *World, n, _ *worldNode) {
+		const fsyncDelay = time.Second
+		n.conditions.FsyncDelay = fsyncDelay
+		n.Disk.Stores[OldVersion] = memory.NewRecords(store.Quota{})
+		duration := measureOperations(t, w, n, 1, func(h host.Host, done func()) {
+			h.Offload(func() { _ = n.Disk.Stores[OldVersion].SaveState(nil) }, done) // memory never fails
+		})
+		if duration/fsyncDelay != 1 {
+			t.Errorf("the commit took %v, expected 1 fsync of %v", duration, fsyncDelay)
 		}
 	})
 }

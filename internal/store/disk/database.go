@@ -23,6 +23,8 @@ type database struct {
 	split     pebble.Split
 	failure   *failure
 	watermark *watermark
+	// hasLazyWatermark is as in databaseConfig.
+	hasLazyWatermark bool
 	// deletedCount is the rows deleted since opening or the last reclaim.
 	deletedCount atomic.Int64
 	// transactions counts the calls that Close waits for.
@@ -58,6 +60,10 @@ type databaseConfig struct {
 	tune               tuning
 	// formatVersion is 0 for schema.FormatVersion.
 	formatVersion uint64
+	// hasLazyWatermark halves the syncs of an update: the watermark is synced only at opening and closing. After
+	// a loss of power, a damaged end of the log can then look like an intact database of an earlier update. So
+	// the owner must treat every unclean start as a possible rollback. See journal/syncs.md.
+	hasLazyWatermark bool
 	// onTruncation, if set, lets a database that has lost only its latest updates
 	// open. It gets the cause, and adds the mutations that must become durable before
 	// the loss is forgotten.
@@ -67,7 +73,7 @@ type databaseConfig struct {
 // openDatabase fails with ErrDamaged unless the files have the update with
 // durableNumber, which may be 0, and that of their watermark.
 func openDatabase(config databaseConfig, durableNumber uint64) (*database, error) {
-	d := &database{directory: config.directory, failure: &failure{}, watermark: &watermark{}, latestCommit: make(chan struct{})}
+	d := &database{directory: config.directory, failure: &failure{}, watermark: &watermark{}, hasLazyWatermark: config.hasLazyWatermark, latestCommit: make(chan struct{})}
 	close(d.latestCommit)
 	if err := d.openFiles(config, durableNumber); err != nil {
 		return nil, classifyOpenError(d.describeError(err))
@@ -171,14 +177,17 @@ func (d *database) View(read func(kv.Reader)) error {
 func (d *database) Update(write func(kv.Reader, *kv.Batch)) error {
 	return d.runTransaction(func() error {
 		waitUntilDurable, err := d.applyUpdate(write)
-		if err == nil {
-			waitUntilDurable()
-			number := d.watermark.get()
-			_ = d.failure.runWrite(func() error { return d.watermark.sync(number) })
-		} else if isTransient(err) { // a compaction that waits for the same table would fail the next update
-			d.failure.set(err)
+		if err != nil {
+			if isTransient(err) { // a compaction that waits for the same table would fail the next update
+				d.failure.set(err)
+			}
+			return err
 		}
-		return err
+		if waitUntilDurable(); d.hasLazyWatermark {
+			return nil
+		}
+		number := d.watermark.get()
+		return d.failure.runWrite(func() error { return d.watermark.sync(number) })
 	})
 }
 

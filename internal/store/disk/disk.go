@@ -58,7 +58,7 @@ func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, q
 
 func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, onRestore func(error)) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
-	config.formatVersion = schema.RecordsFormatVersion
+	config.formatVersion, config.hasLazyWatermark = schema.RecordsFormatVersion, true // a server verifies its store after an unclean start
 	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err

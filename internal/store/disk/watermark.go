@@ -28,8 +28,8 @@ const WatermarkName = "WATERMARK"
 // corruptWatermark means that a read has found a corrupt table.
 const corruptWatermark = math.MaxUint64
 
-// watermark is written after an update's sync, so it is never too high, and synced
-// before the update returns, so it is never below a confirmed one.
+// watermark is written after an update's sync, so it is never too high, and before the update returns, so
+// no crash of the process leaves it below a confirmed one. Neither does a loss of power, unless it is lazy.
 type watermark struct {
 	mutex sync.Mutex
 	// file is nil while the database is not open.

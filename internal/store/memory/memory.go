@@ -52,7 +52,7 @@ func (c *Catalog) Clone() *Catalog { return openCatalog(c.database.Clone()) }
 // GetCommitCount returns the writes that a catalog on disk would have synced.
 func (c *Catalog) GetCommitCount() uint64 { return c.database.GetCommitCount() }
 
-// State implements store.State.
+// State implements store.Cache.
 type State struct {
 	mutex       sync.Mutex
 	data        []byte
@@ -74,7 +74,15 @@ func (s *State) SaveState(state []byte) error {
 	return nil
 }
 
-// GetCommitCount returns the number of saves.
+// SaveUnsynced implements store.Cache.
+func (s *State) SaveUnsynced(state []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.data = append([]byte{}, state...)
+	return nil
+}
+
+// GetCommitCount returns the number of synced saves.
 func (s *State) GetCommitCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

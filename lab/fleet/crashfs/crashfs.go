@@ -23,6 +23,8 @@ type fileState struct {
 // be append-only. Files that existed before it count as durable.
 type FS struct {
 	vfs.FS
+	// OnSync gets the path of a file or directory before each of its syncs. It must be set before any other use.
+	OnSync func(path string)
 	// mutex is held shared to append, and exclusively to change files or to copy.
 	mutex sync.RWMutex
 	files map[string]*fileState
@@ -31,12 +33,13 @@ type FS struct {
 }
 
 // New returns a file system that has tracked nothing yet.
-func New() *FS { return &FS{FS: vfs.Default, files: map[string]*fileState{}} }
+func New() *FS { return &FS{FS: vfs.Default, OnSync: func(string) {}, files: map[string]*fileState{}} }
 
 // SetSyncDelay makes each later sync of a file or directory take delay longer.
 func (f *FS) SetSyncDelay(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
 
-func (f *FS) runDelayedSync(sync func() error) error {
+func (f *FS) runDelayedSync(path string, sync func() error) error {
+	f.OnSync(path)
 	time.Sleep(time.Duration(f.syncDelay.Load()))
 	return sync()
 }
@@ -51,7 +54,7 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	}
 	state := &fileState{}
 	f.files[filepath.Clean(name)] = state
-	return &file{File: created, fileSystem: f, state: state}, nil
+	return &file{File: created, fileSystem: f, path: name, state: state}, nil
 }
 
 // OpenReadWrite implements vfs.FS for a small file that is overwritten in place.
@@ -63,12 +66,13 @@ func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options 
 	if err != nil {
 		return nil, err
 	}
-	return &overwrittenFile{File: opened, fileSystem: f}, nil
+	return &overwrittenFile{File: opened, fileSystem: f, path: name}, nil
 }
 
 type overwrittenFile struct {
 	vfs.File
 	fileSystem *FS
+	path       string
 }
 
 func (f *overwrittenFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -77,8 +81,10 @@ func (f *overwrittenFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *overwrittenFile) Sync() error     { return f.fileSystem.runDelayedSync(f.File.Sync) }
-func (f *overwrittenFile) SyncData() error { return f.fileSystem.runDelayedSync(f.File.SyncData) }
+func (f *overwrittenFile) Sync() error { return f.fileSystem.runDelayedSync(f.path, f.File.Sync) }
+func (f *overwrittenFile) SyncData() error {
+	return f.fileSystem.runDelayedSync(f.path, f.File.SyncData)
+}
 
 // ReuseForWrite creates a new file, as vfs.FS permits, so that no file is overwritten.
 func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -138,12 +144,13 @@ func (d *directory) Sync() error {
 		state.isListed = state.isListed || filepath.Dir(name) == d.path
 	}
 	d.fileSystem.mutex.Unlock()
-	return d.fileSystem.runDelayedSync(d.File.Sync)
+	return d.fileSystem.runDelayedSync(d.path, d.File.Sync)
 }
 
 type file struct {
 	vfs.File
 	fileSystem *FS
+	path       string
 	state      *fileState
 	size       atomic.Int64
 }
@@ -158,7 +165,7 @@ func (f *file) Write(data []byte) (int, error) {
 
 func (f *file) runSync(sync func() error) error {
 	size := f.size.Load()
-	err := f.fileSystem.runDelayedSync(sync)
+	err := f.fileSystem.runDelayedSync(f.path, sync)
 	if err == nil {
 		f.state.syncedSize.Store(size)
 	}

@@ -62,6 +62,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 		return nil, err
 	}
 	i = &instance{run: run, directory: s.getDataDirectory(run.Node), fileSystem: crashfs.New(), injector: faulty.NewInjector(network)}
+	i.fileSystem.OnSync = func(path string) { s.syncs.addSync(i.directory, path) }
 	if i.conn, err = s.Listen(start); err != nil {
 		return nil, err
 	}

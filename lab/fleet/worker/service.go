@@ -25,6 +25,7 @@ type Service struct {
 	network *link.Network
 	probe   world.Probe
 	calls   callstats.Table
+	syncs   syncCounter
 	// saveSemaphore is that of every queuedState.
 	saveSemaphore chan struct{}
 
@@ -106,7 +107,7 @@ func (s *Service) GetCost(_ None, cost *world.Cost) error {
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err
 	}
-	cost.Calls = s.calls.GetTotals()
+	cost.Calls, cost.Syncs = s.calls.GetTotals(), s.syncs.getCounts()
 	cost.PacketCount, cost.ByteCount = s.network.GetTotals()
 	cost.CPUTime, cost.ResidentBytes = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), readResidentBytes()
 	if s.setup.IsCoordinator {

@@ -6,11 +6,11 @@ import (
 	"github.com/wayfern/wayfern/internal/store"
 )
 
-// queuedState lets the clients of a worker save their policy and contacts one at a
-// time. At a phase step all clients save at once, and only in the lab do they share
+// queuedState lets the clients of a worker sync their state one at a
+// time. At a revision all clients save at once, and only in the lab do they share
 // the disk on which leases and consensus depend.
 type queuedState struct {
-	store.State
+	store.Cache
 	// ctx ends at the crash of the client.
 	ctx       context.Context
 	semaphore chan struct{}
@@ -21,7 +21,7 @@ func (s queuedState) SaveState(state []byte) error {
 	select {
 	case s.semaphore <- struct{}{}:
 		defer func() { <-s.semaphore }()
-		return s.State.SaveState(state)
+		return s.Cache.SaveState(state)
 	case <-s.ctx.Done():
 		return s.ctx.Err()
 	}
