@@ -35,6 +35,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Layout and memory of the record store](store-layout.md)
 - [The index in memory, and cheaper writes](entry-index.md)
 - [Detecting lost durable writes](lost-writes.md)
+- [Fewer syncs](syncs.md)
 - [The cost of a server's answers, upkeep and memory](server-cost.md)
 - [Reconciliation whose cost follows the difference](reconciliation.md)
 - [Streams, and comparison by scanning](streamed-copies.md)
