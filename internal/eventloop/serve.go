@@ -110,6 +110,7 @@ func (l *Loop) enqueueRequest(request *inboundRequest) {
 	}
 	if !isWithinShare || threshold.Refuses(wire.GetPriority(request.message)) {
 		l.shed.Overloaded++
+		threshold = l.shedder.AddRefusal(threshold, request.arrivalTime)
 		l.mutex.Unlock()
 		request.sendReply(wire.NewOverloadFailure(threshold))
 		return

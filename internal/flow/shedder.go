@@ -30,6 +30,9 @@ const (
 	minSuspension = 2 * shedInterval
 	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
 	latenessMemory = 2 * time.Second
+	// An overload lasts while refusals from majorityThreshold up are at most maxRefusalGap apart.
+	majorityThreshold = math.MaxUint8 / 2
+	maxRefusalGap     = time.Second
 )
 
 // Shedder sets a server's threshold so that its reads take targetDelay on average.
@@ -56,6 +59,22 @@ type Shedder struct {
 	activityTime, resumeTime time.Duration
 	// latenessEnd is latenessMemory after the latest delay above the target.
 	latenessEnd time.Duration
+	// overloadStart and overloadEnd bound the latest run of refusals from majorityThreshold up.
+	overloadStart, overloadEnd time.Duration
+}
+
+// AddRefusal records that threshold has refused a request, and returns the threshold to report.
+func (s *Shedder) AddRefusal(threshold Threshold, now time.Duration) Threshold {
+	if threshold < majorityThreshold {
+		return threshold
+	}
+	if now >= s.overloadEnd {
+		s.overloadStart = now
+	}
+	if s.overloadEnd = now + maxRefusalGap; now-s.overloadStart >= OverloadDelay {
+		return Overloaded
+	}
+	return threshold
 }
 
 // excludeSuspension returns the part of delay during which the server was running. A
