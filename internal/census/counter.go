@@ -31,6 +31,7 @@ type session struct {
 	windowStart time.Duration
 	// lookupRate is that of the previous window, in the unit of Count.Lookups.
 	lookupRate uint64
+	profile    Profile
 }
 
 // Counter turns the heartbeats that one server receives into a Report.

@@ -54,7 +54,9 @@ func NewAPICommand(usage, summary string, validateArguments cobra.PositionalArgs
 				return err
 			}
 		}
-		return run(command, client, arguments)
+		err = run(command, client, arguments)
+		printUpgradeWarning(command, client, err)
+		return err
 	}
 	return command
 }

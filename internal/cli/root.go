@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -33,6 +34,7 @@ type Program struct {
 
 // NewRootCommand returns the command tree of program, to be run once by Execute.
 func NewRootCommand(program Program) *cobra.Command {
+	program.Software.Release = getBuildVersion()
 	root := &cobra.Command{
 		Use:           program.Name,
 		Short:         "Announce and find the providers of content ids",
@@ -46,6 +48,9 @@ func NewRootCommand(program Program) *cobra.Command {
 		newMembershipCommand(), newNetworkCommand(), newCertificateCommand(), devnet.NewCommand(),
 	)
 	root.AddCommand(program.Commands...)
+	if program.Software.Version() == keyspace.BaseVersion {
+		enableUpgradeWarnings(root)
+	}
 	return root
 }
 

@@ -167,6 +167,7 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
 		Timestamp: l.selectTimestamp(request),
 
+		UpgradeNotice:    l.selectUpgradeNotice(request),
 		FilterHorizon:    l.roster.GetFilterHorizon(),
 		LegacyDeadline:   l.roster.GetLegacyDeadline(),
 		CertificateTime:  l.roster.GetAdmissions().GetCertificate(server.GetEndpoint().ID).IssueTime,

@@ -98,8 +98,8 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 
 // listWarnings ignores a full keyspace that the phase does not require, since that is expected at low adoption.
 func listWarnings(status *Status) (warnings []string) {
-	if status.Version < status.Policy.MinReadVersion {
-		warnings = append(warnings, fmt.Sprintf("the network refuses the lookups of version %d. Upgrade this peer: run wayfern on its data directory", status.Version))
+	if status.UpgradeWarning != "" {
+		warnings = append(warnings, status.UpgradeWarning)
 	}
 	for _, space := range status.Keyspaces {
 		if space.WriteError != "" && slices.Contains(status.Policy.Required, int(space.Keyspace)) {

@@ -49,6 +49,8 @@ type Status struct {
 	UnreadyReasons []string `json:"unready_reasons,omitempty"`
 	// Warnings has the faults that leave the process ready.
 	Warnings []string `json:"warnings,omitempty"`
+	// UpgradeWarning is the one of Warnings that asks for an upgrade of this peer, or empty.
+	UpgradeWarning string `json:"upgrade_warning,omitempty"`
 	// IsLeader is set on the coordinator that leads.
 	IsLeader bool `json:"is_leader,omitempty"`
 	// IsReplaced is set on a coordinator whose key a revision has replaced or removed.

@@ -41,6 +41,7 @@ func (a *api) getRoutes() []route {
 		{"PUT " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
 		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},
+		{"POST " + blockersPath, accessAdmin, jsonHandler(a.listBlockers)},
 		{"POST " + rebuildPlanPath, accessAdmin, a.requireCoordinator(jsonHandler(a.planRebuild))},
 		{"POST " + rebuildPath, accessAdmin, a.requireCoordinator(jsonHandler(a.rebuild))},
 		{"POST " + stopPath, accessAdmin, jsonHandler(a.stop)},

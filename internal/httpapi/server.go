@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/blockers"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -39,6 +40,7 @@ type Process interface {
 	ListServers(ctx context.Context, request *wire.GetServers) (*wire.Servers, error)
 	ProbeCoordinators(ctx context.Context) ([]membership.CoordinatorHealth, error)
 	ExecuteCommand(ctx context.Context, command policy.Command) error
+	ListBlockers(ctx context.Context, authorization *policy.CensusAuthorization) (blockers.Report, error)
 }
 
 // Peer is a server or a client, as *node.Node implements it.

@@ -22,6 +22,8 @@ type regionID struct {
 
 // Directory holds the newest verified policy and views that a peer has seen.
 type Directory struct {
+	// UpgradeNotice is that of a server's last grant, or nil.
+	UpgradeNotice *policy.UpgradeNotice
 	// OnView and OnPolicy, if not nil, run after a newer one is added.
 	OnView   func(*view.View)
 	OnPolicy func()

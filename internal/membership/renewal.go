@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -218,6 +219,9 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 		return errors.New("the grant's policy is not certified")
 	}
 	directory.Timestamps.addGranted(grant.Timestamp, m.config.Host.Now())
+	if m.config.Keyspace == keyspace.BaseVersion {
+		directory.UpgradeNotice = grant.UpgradeNotice
+	}
 	grantedEpoch := request.ViewEpoch
 	if grant.View != nil {
 		granted := directory.AddView(grant.View)

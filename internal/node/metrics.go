@@ -29,6 +29,7 @@ var (
 
 	ready           = newDescription("ready", "1 if the peer is ready.")
 	policySequence  = newDescription("policy_sequence", "Sequence number of the latest known policy.")
+	upgradeNeeded   = newDescription("upgrade_needed", "1 if the network refuses the lookups of this software, or is on its way there.")
 	providedCIDs    = newDescription("provided_cids", "Content ids that this peer provides.")
 	unconfirmedCIDs = newDescription("provider_unconfirmed_cids", "Upper bound of the content ids that are being announced or retried.")
 	peakUnconfirmed = newDescription("provider_peak_unconfirmed_cids", "Highest value of provider_unconfirmed_cids since the start.")
@@ -81,7 +82,7 @@ type statusCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, peakUnconfirmed, earliestExpiry, atRisk, renewalLag, storeEntries, storeQuota, contacts, leased, caughtUp, repairBytes, repairRecords} {
+	for _, description := range []*prometheus.Desc{ready, policySequence, upgradeNeeded, providedCIDs, unconfirmedCIDs, peakUnconfirmed, earliestExpiry, atRisk, renewalLag, storeEntries, storeQuota, contacts, leased, caughtUp, repairBytes, repairRecords} {
 		descriptions <- description
 	}
 }
@@ -97,6 +98,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(metrics, ready, convertFlag(status.IsReady))
 	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
+	sendGauge(metrics, upgradeNeeded, convertFlag(status.UpgradeNotice != nil || status.Policy.Required.Max() > c.node.versions.Max()))
 	sendGauge(metrics, providedCIDs, float64(status.ProvidedCount))
 	sendGauge(metrics, unconfirmedCIDs, float64(status.Provider.UnconfirmedCount))
 	sendGauge(metrics, peakUnconfirmed, float64(status.Provider.PeakUnconfirmedCount))

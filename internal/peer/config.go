@@ -23,6 +23,8 @@ type Software struct {
 	Schemes []record.Scheme
 	// NewDelegate, if not nil, returns a server's handler of delegated requests.
 	NewDelegate func(*Peer) host.Handler
+	// Release names the build. Only software of the base version discloses it.
+	Release string
 }
 
 // Version returns the highest version of the software.
@@ -91,4 +93,6 @@ type Status struct {
 	ProvidedCount int                            `json:"provided_count"`
 	Provider      announce.Status                `json:"provider"`
 	Configuration membership.ConfigurationStatus `json:"configuration"`
+	// UpgradeNotice is nil unless the peer has the base version and a dwell has begun.
+	UpgradeNotice *policy.UpgradeNotice `json:"-"`
 }

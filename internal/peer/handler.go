@@ -62,8 +62,15 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			p.counter.Record(p.Router.Uptime(), caller.ID, getCensusAddress(caller), request.Version, request.LookupCount)
 			context := holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))
-			send(&wire.HeartbeatReply{Context: context, Timestamp: p.Router.Policy.AnswerRequest(request.TimestampRequest)})
+			reply := &wire.HeartbeatReply{Context: context, Timestamp: p.Router.Policy.AnswerRequest(request.TimestampRequest)}
+			if request.Profile != nil {
+				p.counter.RecordProfile(caller.ID, *request.Profile)
+				reply.UpgradeNotice = p.Router.Directory.UpgradeNotice
+			}
+			send(reply)
 		}
+	case *wire.GetOldPeers:
+		send(p.listOldPeers(caller, request))
 	default:
 		if p.delegate == nil {
 			send(wire.NewFailure(wire.FailureUnsupported, "this server does not serve %T", request))

@@ -4,6 +4,7 @@ import (
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -13,6 +14,8 @@ type heartbeat struct {
 	timer       *host.Timer
 	lookupCount uint64
 	isResolving bool
+	// notice is as in recordNotice, or nil.
+	notice *policy.UpgradeNotice
 }
 
 func (p *Peer) sendHeartbeats() {
@@ -31,13 +34,15 @@ func (p *Peer) sendHeartbeats() {
 	p.heartbeat.timer.Schedule(host.Jitter(router, router.Network.HeartbeatInterval))
 	request := &wire.Heartbeat{Context: router.Directory.NewContext(keyspace.BaseVersion, v, nil), Version: p.config.Software.Version(), LookupCount: p.heartbeat.lookupCount}
 	request.TimestampRequest, p.heartbeat.lookupCount = router.Policy.NewTimestampRequest(), 0
+	request.Profile = p.newProfile()
 	servers := router.RankServers(keyspace.BaseVersion, position, v, nil)
 	servers = servers[:min(len(servers), census.ServerCount)]
-	failureCount, sendTime := 0, router.Uptime()
+	failureCount, sendTime, notices := 0, router.Uptime(), &noticeTally{}
 	for _, server := range servers {
 		host.Call(router, server, request, router.Network.RequestTimeout, func(reply *wire.HeartbeatReply, err error) {
 			if err == nil && router.Directory.Absorb(&reply.Context) {
 				router.Policy.RecordReply(server.ID, sendTime, reply.Timestamp)
+				p.heartbeat.recordNotice(notices, reply.UpgradeNotice)
 			}
 			// A server with no view of this position has moved to another region.
 			if err != nil || reply.Context.ViewEpoch == 0 {

@@ -219,6 +219,7 @@ func (p *Peer) FindClosest(version keyspace.Version, target keyspace.Position, d
 // GetStatus returns a snapshot.
 func (p *Peer) GetStatus() Status {
 	status := Status{IsReady: p.Router.IsReady() && p.Router.IsConnected(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
+	status.UpgradeNotice = p.getUpgradeNotice()
 	status.Provider, status.Configuration = p.provider.GetStatus(), p.Router.Directory.Configuration.GetStatus()
 	if holder := p.holders[keyspace.BaseVersion]; holder != nil && holder.Member.IsLeased() {
 		status.Configuration.Conflict = "" // the grant has shown that those who disagree are wrong

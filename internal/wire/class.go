@@ -28,7 +28,7 @@ func GetClass(request Message) Class {
 	switch request.(type) {
 	case *Store, *Extend, *Convert, *Reserve, *Intent:
 		return ClassWrite
-	case *Reconcile, *PullFilter, *Scan, *Presence, *Audit, *Spread, *GetHistory:
+	case *Reconcile, *PullFilter, *Scan, *Presence, *Audit, *Spread, *GetOldPeers, *GetHistory:
 		return ClassReconcile
 	case *Renew, *Leave, *Execute:
 		return ClassMembership

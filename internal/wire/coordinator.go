@@ -135,6 +135,8 @@ type Grant struct {
 	IsSettled bool
 	// Timestamp is nil if the caller named the latest, and outside the base keyspace.
 	Timestamp *policy.Timestamp
+	// UpgradeNotice is nil unless a dwell has begun, and outside the base keyspace.
+	UpgradeNotice *policy.UpgradeNotice
 	// CertificateTime is the issue time of the caller's recorded certificate, or 0.
 	CertificateTime int64
 	// CoordinatorIndex is where, in the network file, to send the next renewal.
@@ -170,9 +172,10 @@ func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.FilterHorizon)
 	m.LegacyDeadline.Code(c)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
-	hasTimestamp := m.Timestamp != nil
-	c.Flags(&m.IsSettled, &hasTimestamp)
+	hasTimestamp, hasUpgradeNotice := m.Timestamp != nil, m.UpgradeNotice != nil
+	c.Flags(&m.IsSettled, &hasTimestamp, &hasUpgradeNotice)
 	codeFlagged(c, hasTimestamp, &m.Timestamp)
+	codeFlagged(c, hasUpgradeNotice, &m.UpgradeNotice)
 	codec.Uint(c, &m.CertificateTime)
 	codec.Uint(c, &m.CoordinatorIndex)
 	codec.Uint(c, &m.Shards)

@@ -49,7 +49,7 @@ func GetPurpose(request Message) Purpose {
 		purpose = PurposeRenewal
 	case *Scan, *Presence:
 		purpose = PurposeSample
-	case *Heartbeat:
+	case *Heartbeat, *GetOldPeers:
 		purpose = PurposeCensus
 	}
 	if purpose != "" {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -317,6 +318,8 @@ type Heartbeat struct {
 	LookupCount uint64
 	// TimestampRequest may be nil.
 	TimestampRequest *TimestampRequest
+	// Profile is nil unless the client has the base version.
+	Profile *census.Profile
 }
 
 // Code implements codec.Value.
@@ -325,6 +328,7 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	m.Version.Code(c)
 	codec.Uint(c, &m.LookupCount)
 	codec.Optional(c, &m.TimestampRequest)
+	codec.Optional(c, &m.Profile)
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -332,10 +336,13 @@ type HeartbeatReply struct {
 	Context Context
 	// Timestamp is as in QueryReply.
 	Timestamp *policy.Timestamp
+	// UpgradeNotice is that of the server's last grant, or nil. Only a client with a Profile gets it.
+	UpgradeNotice *policy.UpgradeNotice
 }
 
 // Code implements codec.Value.
 func (m *HeartbeatReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Optional(c, &m.Timestamp)
+	codec.Optional(c, &m.UpgradeNotice)
 }

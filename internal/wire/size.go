@@ -14,7 +14,7 @@ const (
 // which may be a nil pointer. Only the transport limits the types that carry a view or records.
 func GetMaxRequestSize(request Message) int {
 	switch request.(type) {
-	case *Renew, *Leave, *ReportMissingSources, *GetHistory, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetHealth, *Ping:
+	case *Renew, *Leave, *ReportMissingSources, *GetHistory, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetOldPeers, *GetHealth, *Ping:
 		return maxFixedRequestSize
 	case *Execute:
 		return maxCommandSize

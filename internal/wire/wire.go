@@ -77,6 +77,8 @@ var messageTypes = [...]Message{
 	66: (*PullFilterReply)(nil),
 	80: (*ReportMissingSources)(nil),
 	81: (*WaivedSources)(nil),
+	84: (*GetOldPeers)(nil),
+	85: (*OldPeers)(nil),
 	90: (*Audit)(nil),
 	91: (*AuditReply)(nil),
 }

@@ -126,6 +126,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		value.Owner = strings.Repeat("a", len(value.Owner))
 	case *netip.Prefix:
 		*value = netip.MustParsePrefix("10.1.0.0/16")
+	case *netip.Addr:
+		*value = netip.MustParseAddr("10.1.2.0")
 	case *policy.Command:
 		if value.Selection != nil && value.Kind%3 == 1 {
 			*value = policy.Command{Kind: policy.CommandWaiveServers, Sequence: value.Sequence, Selection: value.Selection}

@@ -31,6 +31,7 @@ func newCommands() []*cobra.Command {
 	group := &cobra.Command{Use: "migration", Short: "Show or control the phase of the network"}
 	group.AddCommand(
 		newStatusCommand(),
+		cli.NewBlockersCommand(),
 		cli.NewOperatorCommand("hold", "Stop automatic phase steps", &policy.Command{Kind: policy.CommandHold}),
 		cli.NewOperatorCommand("resume", "Allow automatic phase steps again", &policy.Command{Kind: policy.CommandResume}),
 		cli.NewOperatorCommand("step-back", "Return to the previous phase", &policy.Command{Kind: policy.CommandStepBack}),
