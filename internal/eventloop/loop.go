@@ -60,6 +60,7 @@ type Loop struct {
 	// outbound call then opens a NAT for inbound's port, so a dial-back to that
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
+	timers            *workqueue.TimerQueue
 	driver            Driver
 	// sharedWorkers replace those of the lanes that yield to slow reads.
 	sharedWorkers Workers
@@ -135,7 +136,8 @@ func Open(config Config) (_ *Loop, err error) {
 			return nil, errors.Join(err, l.inbound.Close())
 		}
 	}
-	l.setDriver(systemDriver{l.outbound, &workqueue.TimerQueue{}})
+	l.timers = workqueue.NewTimerQueue()
+	l.setDriver(systemDriver{l.outbound, l.timers})
 	go l.runGoroutine()
 	return l, nil
 }
@@ -168,6 +170,7 @@ func (l *Loop) Close() error {
 	}
 	l.mutex.Unlock()
 	<-l.done
+	l.timers.Close()
 	err := errors.Join(l.inbound.Close(), l.outbound.Close())
 	for index := range l.lanes {
 		l.lanes[index].workers.Close()

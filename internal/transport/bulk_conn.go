@@ -95,7 +95,7 @@ func (c *quicPacketConn) Close() error {
 }
 
 // LocalAddr implements net.PacketConn.
-func (c *quicPacketConn) LocalAddr() net.Addr { return c.socket.conn.LocalAddr() }
+func (c *quicPacketConn) LocalAddr() net.Addr { return c.socket.packets.LocalAddr() }
 
 // SetDeadline has no effect: quic-go sets a deadline only to end reads, as Close does.
 func (*quicPacketConn) SetDeadline(time.Time) error { return nil }

@@ -11,6 +11,7 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 // MaxQueueDelay is the wait in the kernel after which a request packet is dropped unread.
@@ -26,6 +27,7 @@ type server struct {
 	resetKey              []byte
 	socket                *socket
 	bulk                  *bulkTransport
+	timers                *workqueue.TimerQueue
 	handler               atomic.Value // of Handler
 	// Proofs have their own queue, so that a flood of first contacts does not
 	// keep a known peer from authenticating.
@@ -44,12 +46,13 @@ type server struct {
 	// prekeySessions are reached only by prekey requests.
 	prekeySessions sessionCache[sessionID, inboundSession]
 	calls          callCache
-	// expiryTimer is nil while no call is cached.
-	expiryTimer *time.Timer
+	// expiryTimer is scheduled if isExpiring, which is true while a call is cached.
+	expiryTimer workqueue.Timer
+	isExpiring  bool
 	isClosed    bool
 }
 
-func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
+func newServer(config Config, socket *socket, bulk *bulkTransport, timers *workqueue.TimerQueue) *server {
 	maxSessionCount := cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount)
 	s := &server{
 		onVersionRefusal:    config.OnVersionRefusal,
@@ -60,6 +63,7 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		privateKey:          convertPrivateKey(config.Key),
 		socket:              socket,
 		bulk:                bulk,
+		timers:              timers,
 		resetKey:            deriveResetKey(&config),
 		sessions:            newSessionCache[sessionID, inboundSession](maxSessionCount, inboundSessionLifetime),
 		unconfirmedSessions: newSessionCache[sessionID, inboundSession](maxSessionCount, inboundSessionLifetime),
@@ -73,7 +77,7 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		}
 	}
 	s.agreements, s.proofs, s.preferred = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
-	bulk.findTransfer = s.findTransfer
+	bulk.findTransfer, s.expiryTimer.Callback = s.findTransfer, s.expireCalls
 	return s
 }
 
@@ -196,18 +200,17 @@ func (s *server) cacheCall(call *inboundCall, now time.Time) {
 		return
 	}
 	s.calls.putCall(call, now)
-	if s.expiryTimer == nil {
-		s.expiryTimer = time.AfterFunc(callRetention, s.expireCalls)
+	if !s.isExpiring {
+		s.isExpiring = true
+		s.timers.Reset(&s.expiryTimer, callRetention)
 	}
 }
 
 func (s *server) expireCalls() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isClosed && s.calls.removeExpired(time.Now()) {
-		s.expiryTimer.Reset(callRetention / 2)
-	} else {
-		s.expiryTimer = nil
+	if s.isExpiring = !s.isClosed && s.calls.removeExpired(time.Now()); s.isExpiring {
+		s.timers.Reset(&s.expiryTimer, callRetention/2)
 	}
 }
 
@@ -220,8 +223,5 @@ func (s *server) close() {
 	s.isClosed = true
 	for len(s.prekeys) > 0 {
 		s.erasePrekey(s.prekeys[0])
-	}
-	if s.expiryTimer != nil {
-		s.expiryTimer.Stop()
 	}
 }

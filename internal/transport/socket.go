@@ -39,8 +39,6 @@ func (s Statistics) Add(other Statistics) Statistics {
 
 // socket is a packet connection with counters.
 type socket struct {
-	conn net.PacketConn
-	// packets reads and writes conn.
 	packets  udp.PacketIO
 	address  netip.AddrPort
 	isClosed atomic.Bool
@@ -68,7 +66,11 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 			return nil, fmt.Errorf("bind UDP socket: %w", err)
 		}
 	}
-	s := &socket{conn: conn, packets: udp.NewPacketIO(conn), address: udp.ConvertAddress(conn.LocalAddr())}
+	packets, err := udp.NewPacketIO(conn)
+	if err != nil {
+		return nil, fmt.Errorf("take over UDP socket: %w", err)
+	}
+	s := &socket{packets: packets, address: udp.ConvertAddress(packets.LocalAddr())}
 	if listen.Addr().IsUnspecified() {
 		s.address = netip.AddrPortFrom(listen.Addr(), s.address.Port())
 	}
@@ -76,13 +78,8 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 	if plain, isPlain := s.packets.(*udp.Conn); isPlain && listen.Addr().IsUnspecified() && listen.Port() != 0 {
 		plain.ReplyFromCalledAddress()
 	}
-	if buffered, hasBuffers := conn.(interface {
-		SetReadBuffer(int) error
-		SetWriteBuffer(int) error
-	}); hasBuffers {
-		growBuffer(buffered.SetReadBuffer)
-		growBuffer(buffered.SetWriteBuffer)
-	}
+	growBuffer(packets.SetReadBuffer)
+	growBuffer(packets.SetWriteBuffer)
 	return s, nil
 }
 
@@ -143,5 +140,5 @@ func (s *socket) getStatistics() Statistics {
 
 func (s *socket) close() error {
 	s.isClosed.Store(true)
-	return s.conn.Close()
+	return s.packets.Close()
 }

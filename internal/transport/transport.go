@@ -15,6 +15,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport/udp"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 const (
@@ -152,13 +153,14 @@ type Transport struct {
 	bulk   *bulkTransport
 	client *client
 	server *server
+	timers *workqueue.TimerQueue
 
 	reader    sync.WaitGroup
 	closeOnce sync.Once
 	closeErr  error
 }
 
-// Open binds the socket and starts one goroutine that reads it.
+// Open binds the socket and starts to read it.
 func Open(config Config) (*Transport, error) {
 	if config.Key.Private() == nil {
 		return nil, errors.New("transport configuration has no Key")
@@ -169,8 +171,9 @@ func Open(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.bulk = newBulkTransport(config, t.socket)
-	t.server = newServer(config, t.socket, t.bulk)
-	t.client = newClient(config, t.socket, t.bulk)
+	t.timers = workqueue.NewTimerQueue()
+	t.server = newServer(config, t.socket, t.bulk, t.timers)
+	t.client = newClient(config, t.socket, t.bulk, t.timers)
 	t.reader.Go(func() { t.socket.readPackets(t.handlePacket) })
 	return t, nil
 }
@@ -219,6 +222,7 @@ func (t *Transport) Close() error {
 		t.client.acceptances.workers.Close()
 		t.bulk.close()
 		t.server.close()
+		t.timers.Close()
 	})
 	return t.closeErr
 }

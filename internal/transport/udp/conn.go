@@ -19,7 +19,8 @@ const MaxReadSize = 1536
 const BatchLength = 32
 
 // Receiver gets a packet, which it may modify but must not retain, and an
-// address that is not IPv4-mapped. It returns whether to read more.
+// address that is not IPv4-mapped. It returns whether to read more. It must not block,
+// except after workqueue.PrepareToBlock.
 type Receiver func(packet []byte, from netip.AddrPort) bool
 
 // Packet is an argument of WritePackets. Data is not empty.
@@ -38,13 +39,16 @@ func writeFirstPacket(conn PacketIO, packets []Packet) (sentCount int, err error
 
 // Conn wraps a socket. One goroutine at a time may read, and any may write.
 type Conn struct {
-	conn *net.UDPConn
+	address net.Addr
 	// canSegment reports that the kernel splits one write into several packets.
 	canSegment atomic.Bool
 	// arrivalTime is when the kernel got the latest packet that was read, if it says so.
 	arrivalTime time.Time
 	platformConn
 }
+
+// LocalAddr returns the bound address.
+func (c *Conn) LocalAddr() net.Addr { return c.address }
 
 // GetQueueDelay returns, to a Receiver, how long its packet has waited in the kernel.
 // That is 0 on systems other than Linux.

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -35,25 +34,30 @@ const (
 var writeCount atomic.Uint32
 
 type platformConn struct {
+	// file is not registered with the runtime's poller.
+	file   *os.File
 	raw    syscall.RawConn
 	isIPv6 bool
 	// sources is nil without ReplyFromCalledAddress.
 	sources *sourceTable[netip.Addr]
-	// read is the method value of readBatches, and the others are its argument and result.
-	read    func(descriptor uintptr) (isDone bool)
-	receive Receiver
-	readErr error
+	// mutex guards isClosed and reader, which is that of the latest ReadPackets.
+	mutex    sync.Mutex
+	isClosed bool
+	reader   *reader
 	// nextWaitTime is the earliest for waitUntilWritable. The write lock of raw guards it.
 	nextWaitTime time.Time
 	limiter      sendLimiter
 	neighbors    neighborFilter
 }
 
-// New wraps conn, which the caller still closes.
-func New(conn *net.UDPConn) *Conn {
-	c := &Conn{conn: conn}
-	c.read = c.readBatches
-	c.raw, _ = conn.SyscallConn()                // fails only for a nil conn
+// New takes over conn, which the caller must not use afterwards.
+func New(conn *net.UDPConn) (*Conn, error) {
+	file, err := detachSocket(conn)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{address: conn.LocalAddr(), platformConn: platformConn{file: file}}
+	c.raw, _ = file.SyscallConn()                // fails only for a nil file
 	_ = c.raw.Control(func(descriptor uintptr) { // reads and writes report a closed socket
 		family, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
 		c.isIPv6 = family == unix.AF_INET6
@@ -62,7 +66,50 @@ func New(conn *net.UDPConn) *Conn {
 		c.canSegment.Store(err == nil)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // else packets have no arrival time
 	})
-	return c
+	return c, nil
+}
+
+// detachSocket returns a duplicate of conn's descriptor, and closes conn. Only that removes
+// the socket from the runtime's poller, which does not register a blocking descriptor.
+func detachSocket(conn *net.UDPConn) (file *os.File, err error) {
+	raw, _ := conn.SyscallConn() // fails only for a nil conn
+	controlErr := raw.Control(func(original uintptr) {
+		var descriptor int
+		if descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0); err == nil {
+			_ = unix.SetNonblock(descriptor, false) // the descriptor is valid
+			file = os.NewFile(uintptr(descriptor), "udp")
+			_ = unix.SetNonblock(descriptor, true)
+		}
+	})
+	_ = conn.Close() // Control has reported if it was closed
+	return file, cmp.Or(controlErr, os.NewSyscallError("fcntl", err))
+}
+
+// SetReadBuffer follows net.UDPConn.
+func (c *Conn) SetReadBuffer(size int) error { return c.setOption(unix.SO_RCVBUF, size) }
+
+// SetWriteBuffer follows net.UDPConn.
+func (c *Conn) SetWriteBuffer(size int) error { return c.setOption(unix.SO_SNDBUF, size) }
+
+func (c *Conn) setOption(option, value int) (err error) {
+	if c.raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, option, value) }) != nil {
+		return net.ErrClosed
+	}
+	return os.NewSyscallError("setsockopt", err)
+}
+
+// Close makes reads and writes fail with net.ErrClosed.
+func (c *Conn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	if c.isClosed = true; c.reader != nil {
+		c.reader.watch.Close()
+		defer c.reader.finish(net.ErrClosed)
+	}
+	return c.file.Close()
 }
 
 // socketAddress is a struct sockaddr_in or sockaddr_in6.
@@ -85,73 +132,31 @@ func (a *socketAddress) setAddress(address netip.AddrPort, isIPv6 bool) {
 	if ip := address.Addr().As16(); isIPv6 {
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET6)
 		copy(a[8:], ip[:])
+		binary.NativeEndian.PutUint32(a[24:], findScope(address.Addr().Zone()))
 	} else {
 		binary.NativeEndian.PutUint16(a[:], unix.AF_INET)
 		copy(a[4:], ip[12:])
 	}
 }
 
+// findScope returns the index of the interface that zone names, or 0.
+func findScope(zone string) uint32 {
+	if zone == "" {
+		return 0
+	}
+	if index, err := strconv.ParseUint(zone, 10, 32); err == nil {
+		return uint32(index)
+	}
+	if device, err := net.InterfaceByName(zone); err == nil {
+		return uint32(device.Index)
+	}
+	return 0
+}
+
 // messageHeader is a struct mmsghdr.
 type messageHeader struct {
 	unix.Msghdr
 	size uint32
-}
-
-// readBatch is the arguments of recvmmsg.
-type readBatch struct {
-	headers  [BatchLength]messageHeader
-	vectors  [BatchLength]unix.Iovec
-	sources  [BatchLength]socketAddress
-	controls [BatchLength]controlBuffer
-	buffers  [BatchLength][MaxReadSize]byte
-}
-
-// readPool is shared by the sockets of a process, so an idle one has no buffer.
-var readPool = sync.Pool{New: func() any {
-	b := &readBatch{}
-	for index := range b.headers {
-		b.vectors[index] = unix.Iovec{Base: &b.buffers[index][0], Len: MaxReadSize}
-		b.headers[index].Msghdr = unix.Msghdr{Name: &b.sources[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1}
-		b.headers[index].Control = &b.controls[index].bytes[0]
-		b.headers[index].SetControllen(len(b.controls[index].bytes))
-	}
-	return b
-}}
-
-// ReadPackets calls receive for each packet, until a read fails or to the end
-// of the batch in which it returns false.
-func (c *Conn) ReadPackets(receive Receiver) error {
-	c.receive, c.readErr = receive, nil
-	if err := c.raw.Read(c.read); err != nil {
-		return err
-	}
-	return c.readErr
-}
-
-// readBatches passes the queued packets to c.receive.
-func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
-	batch, _ := readPool.Get().(*readBatch)
-	defer readPool.Put(batch)
-	// After a short batch the socket is empty, and the poller reports any later packet.
-	for count := uintptr(BatchLength); count == BatchLength && !isDone; {
-		var errno unix.Errno
-		count, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), BatchLength, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
-		if errno == unix.EAGAIN {
-			return false
-		} else if errno != 0 {
-			c.readErr = os.NewSyscallError("recvmmsg", errno)
-			return true
-		}
-		for index := range count {
-			header, from := &batch.headers[index], batch.sources[index].getAddress()
-			c.decodeControls(batch.controls[index].bytes[:header.Controllen], from)
-			c.limiter.recordReceipt(from.Addr())
-			header.Namelen = unix.SizeofSockaddrInet6
-			header.SetControllen(len(batch.controls[index].bytes))
-			isDone = !c.receive(batch.buffers[index][:header.size], from) || isDone
-		}
-	}
-	return isDone
 }
 
 // writeBatch is the arguments and the results of sendmmsg.
@@ -191,6 +196,7 @@ func (c *Conn) waitUntilWritable(descriptor uintptr) bool {
 	if now.Before(c.nextWaitTime) {
 		return false
 	}
+	workqueue.PrepareToBlock()
 	for deadline := now.Add(maxWriteWait); now.Before(deadline); now = time.Now() { // a signal ends a poll early
 		requests := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}
 		if count, _ := unix.Poll(requests, int(deadline.Sub(now).Milliseconds())+1); count > 0 {
@@ -201,35 +207,26 @@ func (c *Conn) waitUntilWritable(descriptor uintptr) bool {
 	return false
 }
 
-// canEncode is false if the standard library must resolve the zone of to, or describe a mismatch of families.
-func (c *Conn) canEncode(to netip.AddrPort) bool {
-	return to.Addr().Zone() == "" && (c.isIPv6 || to.Addr().Unmap().Is4())
-}
-
 // WritePackets sends one or more of the first packets, or returns the error of the first.
 func (c *Conn) WritePackets(packets []Packet) (sentCount int, err error) {
+	return c.writeMessages(packets, 0)
+}
+
+func (c *Conn) writeMessages(packets []Packet, segmentSize int) (sentCount int, err error) {
 	count := 0
-	for count < min(len(packets), BatchLength) && c.canEncode(packets[count].To) {
+	for count < min(len(packets), BatchLength) && (c.isIPv6 || packets[count].To.Addr().Unmap().Is4()) {
 		count++
 	}
 	if count == 0 {
-		return writeFirstPacket(c, packets)
+		return 0, &net.AddrError{Err: "an IPv4 socket cannot send to an IPv6 address", Addr: packets[0].To.String()}
 	}
-	return c.sendMessages(packets[:count], 0)
+	return c.sendMessages(packets[:count], segmentSize)
 }
 
 // write sends one packet if segmentSize is 0, and otherwise has the kernel split buffer.
 func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
-	if c.canEncode(to) {
-		_, err := c.sendMessages([]Packet{{buffer, to}}, segmentSize)
-		return err
-	}
-	for packet := range slices.Chunk(buffer, cmp.Or(segmentSize, len(buffer))) {
-		if _, err := c.conn.WriteToUDPAddrPort(packet, to); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := c.writeMessages([]Packet{{buffer, to}}, segmentSize)
+	return err
 }
 
 // sendMessages makes one system call. Unless segmentSize is 0, the kernel splits each message.
@@ -254,8 +251,8 @@ func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, 
 		b.headers[index].SetControllen(c.encodeControls(&b.controls[index], c.sources.findSource(message.To), segmentSize))
 	}
 	b.conn, b.count = c, uintptr(len(messages))
-	if err := c.raw.Write(b.send); err != nil {
-		return 0, err
+	if c.raw.Write(b.send) != nil {
+		return 0, net.ErrClosed
 	}
 	if b.errno == unix.EAGAIN {
 		c.limiter.activate(messages[0].To.Addr(), time.Now())

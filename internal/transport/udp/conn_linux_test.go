@@ -23,7 +23,7 @@ func TestFullSendBufferDropsPacketsInsteadOfBlocking(t *testing.T) {
 	t.Cleanup(func() { _ = stream.Close() })
 	_ = stream.SetWriteDeadline(time.Now().Add(20 * time.Second))
 	socket, address := listen(t)
-	conn := New(socket)
+	conn := wrapSocket(t, socket)
 	conn.raw, _ = stream.SyscallConn()
 	canSegment, buffer := conn.canSegment.Load(), make([]byte, 32_000)
 	// A wait of maxWriteWait for each of these would exceed the deadline.

@@ -8,13 +8,25 @@ import (
 )
 
 type platformConn struct {
+	conn     *net.UDPConn
 	buffer   [MaxReadSize]byte
 	controls [128]byte
 	sources  *sourceTable[string]
 }
 
-// New wraps conn, which the caller still closes.
-func New(conn *net.UDPConn) *Conn { return &Conn{conn: conn} }
+// New takes over conn, which the caller must not use afterwards.
+func New(conn *net.UDPConn) (*Conn, error) {
+	return &Conn{address: conn.LocalAddr(), platformConn: platformConn{conn: conn}}, nil
+}
+
+// SetReadBuffer follows net.UDPConn.
+func (c *Conn) SetReadBuffer(size int) error { return c.conn.SetReadBuffer(size) }
+
+// SetWriteBuffer follows net.UDPConn.
+func (c *Conn) SetWriteBuffer(size int) error { return c.conn.SetWriteBuffer(size) }
+
+// Close makes reads and writes fail with net.ErrClosed.
+func (c *Conn) Close() error { return c.conn.Close() }
 
 // ReplyFromCalledAddress makes a socket that is bound to all local addresses send to each
 // caller from the one that it has called. It must precede the first read.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +21,17 @@ func listen(t *testing.T) (*net.UDPConn, netip.AddrPort) {
 	return conn, conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
 
+// wrapSocket is New, and closes the result at the end of the test.
+func wrapSocket(t *testing.T, socket *net.UDPConn) *Conn {
+	t.Helper()
+	conn, err := New(socket)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
 func TestSegmentsArriveAsPackets(t *testing.T) {
 	const segmentSize = 100
 	buffer := make([]byte, 50*segmentSize+1) // more packets than one batch
@@ -32,13 +42,13 @@ func TestSegmentsArriveAsPackets(t *testing.T) {
 	for _, mayOffload := range []bool{true, false} {
 		senderSocket, source := listen(t)
 		receiverSocket, destination := listen(t)
-		sender := New(senderSocket)
+		sender := wrapSocket(t, senderSocket)
 		sender.canSegment.Store(mayOffload && sender.canSegment.Load())
 		if err := sender.WriteSegments(buffer, segmentSize, destination); err != nil {
 			t.Fatal(err)
 		}
 		var packets [][]byte
-		err := New(receiverSocket).ReadPackets(func(packet []byte, from netip.AddrPort) bool {
+		err := wrapSocket(t, receiverSocket).ReadPackets(func(packet []byte, from netip.AddrPort) bool {
 			if from != source {
 				t.Errorf("packet from %s, expected %s", from, source)
 			}
@@ -53,15 +63,14 @@ func TestSegmentsArriveAsPackets(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	socket, address := listen(t)
-	conn, receive := New(socket), func([]byte, netip.AddrPort) bool { return true }
+	conn, receive := wrapSocket(t, socket), func([]byte, netip.AddrPort) bool { return true }
 	if err := conn.WriteSegments([]byte{1}, 1, netip.MustParseAddrPort("[::1]:1")); err == nil {
 		t.Error("an IPv4 socket sent to an IPv6 address")
 	}
-	_ = socket.SetReadDeadline(time.Now().Add(time.Millisecond))
-	if err := conn.ReadPackets(receive); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("read past the deadline: error is %v", err)
+	time.AfterFunc(time.Millisecond, func() { _ = conn.Close() })
+	if err := conn.ReadPackets(receive); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a read during Close failed with %v, expected net.ErrClosed", err)
 	}
-	_ = socket.Close()
 	for _, err := range []error{conn.ReadPackets(receive), conn.WriteSegments([]byte{1}, 1, address)} {
 		if !errors.Is(err, net.ErrClosed) {
 			t.Errorf("error is %v, expected net.ErrClosed", err)

@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -13,17 +14,26 @@ type PacketIO interface {
 	WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error
 	WritePackets(packets []Packet) (sentCount int, err error)
 	GetQueueDelay() time.Duration
+	LocalAddr() net.Addr
+	bufferSetter
+	Close() error
+}
+
+type bufferSetter interface {
+	SetReadBuffer(size int) error
+	SetWriteBuffer(size int) error
 }
 
 // NewPacketIO returns the cheapest access to conn, whose addresses must be *net.UDPAddr.
-func NewPacketIO(conn net.PacketConn) PacketIO {
+// The result replaces conn, as in New.
+func NewPacketIO(conn net.PacketConn) (PacketIO, error) {
 	switch conn := conn.(type) {
 	case *net.UDPConn:
 		return New(conn)
 	case PacketIO:
-		return conn
+		return conn, nil
 	}
-	return genericConn{conn}
+	return genericConn{conn}, nil
 }
 
 // UnmapAddress converts an IPv4-mapped address to IPv4.
@@ -41,6 +51,20 @@ func ConvertAddress(address net.Addr) netip.AddrPort {
 type genericConn struct{ net.PacketConn }
 
 func (genericConn) GetQueueDelay() time.Duration { return 0 }
+
+func (c genericConn) SetReadBuffer(size int) error {
+	if setter, hasBuffers := c.PacketConn.(bufferSetter); hasBuffers {
+		return setter.SetReadBuffer(size)
+	}
+	return errors.ErrUnsupported
+}
+
+func (c genericConn) SetWriteBuffer(size int) error {
+	if setter, hasBuffers := c.PacketConn.(bufferSetter); hasBuffers {
+		return setter.SetWriteBuffer(size)
+	}
+	return errors.ErrUnsupported
+}
 
 func (c genericConn) ReadPackets(receive Receiver) error {
 	buffer := make([]byte, MaxReadSize)

@@ -49,7 +49,7 @@ func listenWithSmallBuffer(t *testing.T) *Conn {
 	if err := errors.Join(socket.SetWriteBuffer(100_000), socket.SetDeadline(time.Now().Add(time.Minute))); err != nil {
 		t.Fatal(err)
 	}
-	return New(socket)
+	return wrapSocket(t, socket)
 }
 
 // writeToOfflineHosts writes 200 packets to each of three hosts of 10.9.subnet.0/24.

@@ -11,22 +11,31 @@ import (
 // idle queue thus stays asleep, and a busy one seldom moves the runtime's timer.
 const maxEarlyWakeup = 10 * time.Millisecond
 
-// TimerQueue runs many timers on one timer of the runtime. Nearly all timers of calls
+// TimerQueue runs many timers on one Alarm. Nearly all timers of calls
 // are stopped before they fire, which here costs no allocation and no work of the
-// scheduler, and those that fire together share a goroutine. The zero value is empty.
-// It is safe for concurrent use.
+// scheduler, and those that fire together share a wake-up. It is safe for concurrent use.
 type TimerQueue struct {
 	mutex  sync.Mutex
 	timers timerHeap
-	wakeup *time.Timer
+	wakeup Alarm
 	// wakeTime is when wakeup fires, or 0 if it is stopped.
 	wakeTime  time.Duration
 	isRunning bool
 }
 
+// NewTimerQueue returns an empty queue, which the caller must close.
+func NewTimerQueue() *TimerQueue {
+	q := &TimerQueue{}
+	q.wakeup = NewAlarm(q.runDue)
+	return q
+}
+
+// Close keeps all timers from firing, except those that are due.
+func (q *TimerQueue) Close() { q.wakeup.Close() }
+
 // Timer is a callback that a TimerQueue can schedule. It must not be copied afterwards.
 type Timer struct {
-	// Callback delays the other timers of its queue for as long as it runs.
+	// Callback delays other timers and sockets for as long as it runs, so it must not block.
 	Callback func()
 
 	// index is in the heap, if isScheduled.
@@ -39,11 +48,8 @@ func (q *TimerQueue) Reset(t *Timer, delay time.Duration) {
 	now := ReadClock()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !t.isScheduled {
-		t.index, t.isScheduled, q.timers = len(q.timers), true, append(q.timers, timerEntry{})
-	}
-	q.timers.replaceEntry(t.index, timerEntry{now + min(max(delay, 0), math.MaxInt64-now), t})
-	q.scheduleWakeup(now)
+	q.timers.setTimer(t, now+min(max(delay, 0), math.MaxInt64-now))
+	q.scheduleWakeup()
 }
 
 // Stop keeps t from firing, unless its callback is about to run.
@@ -54,7 +60,7 @@ func (q *TimerQueue) Stop(t *Timer) {
 		return
 	}
 	wasFirst := t.index == 0
-	q.removeTimer(t)
+	q.timers.removeTimer(t)
 	switch {
 	case !wasFirst || q.isRunning:
 	case len(q.timers) == 0:
@@ -62,38 +68,33 @@ func (q *TimerQueue) Stop(t *Timer) {
 		q.wakeup.Stop()
 	case q.timers[0].deadline-q.wakeTime > maxEarlyWakeup:
 		q.wakeTime = 0
-		q.scheduleWakeup(ReadClock())
+		q.scheduleWakeup()
 	}
 }
 
 // scheduleWakeup makes wakeup fire by the first deadline. It needs the lock.
-func (q *TimerQueue) scheduleWakeup(now time.Duration) {
+func (q *TimerQueue) scheduleWakeup() {
 	if q.isRunning || len(q.timers) == 0 || q.wakeTime != 0 && q.wakeTime <= q.timers[0].deadline {
 		return
 	}
-	if q.wakeTime = q.timers[0].deadline; q.wakeup == nil {
-		q.wakeup = time.AfterFunc(q.wakeTime-now, q.runDue)
-	} else {
-		q.wakeup.Reset(q.wakeTime - now)
-	}
+	q.wakeTime = q.timers[0].deadline
+	q.wakeup.Set(q.wakeTime)
 }
 
 func (q *TimerQueue) runDue() {
-	GrowStack()
 	q.mutex.Lock()
 	if q.isRunning {
 		q.mutex.Unlock()
 		return
 	}
 	for q.isRunning = true; len(q.timers) > 0 && q.timers[0].deadline <= ReadClock(); {
-		due := q.timers[0].timer
-		q.removeTimer(due)
+		due := q.timers.removeFirst()
 		q.mutex.Unlock()
 		due.Callback()
 		q.mutex.Lock()
 	}
 	q.isRunning, q.wakeTime = false, 0
-	q.scheduleWakeup(ReadClock())
+	q.scheduleWakeup()
 	q.mutex.Unlock()
 }
 
@@ -123,10 +124,24 @@ func (h timerHeap) replaceEntry(index int, entry timerEntry) {
 	h[index], entry.timer.index = entry, index
 }
 
-func (q *TimerQueue) removeTimer(t *Timer) {
-	lastIndex := len(q.timers) - 1
-	last := q.timers[lastIndex]
-	if q.timers, t.isScheduled = slices.Delete(q.timers, lastIndex, lastIndex+1), false; last.timer != t {
-		q.timers.replaceEntry(t.index, last)
+// setTimer adds t, or moves it to deadline.
+func (h *timerHeap) setTimer(t *Timer, deadline time.Duration) {
+	if !t.isScheduled {
+		t.index, t.isScheduled, *h = len(*h), true, append(*h, timerEntry{})
 	}
+	h.replaceEntry(t.index, timerEntry{deadline, t})
+}
+
+func (h *timerHeap) removeTimer(t *Timer) {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	if *h, t.isScheduled = slices.Delete(*h, lastIndex, lastIndex+1), false; last.timer != t {
+		h.replaceEntry(t.index, last)
+	}
+}
+
+func (h *timerHeap) removeFirst() *Timer {
+	first := (*h)[0].timer
+	h.removeTimer(first)
+	return first
 }

@@ -9,7 +9,8 @@ import (
 
 func TestTimersFireInOrderAndNeverEarly(t *testing.T) {
 	const count, step = 60, time.Millisecond
-	var queue TimerQueue
+	queue := NewTimerQueue()
+	defer queue.Close()
 	// A running callback keeps the others from firing while they are rescheduled.
 	started, resumed := make(chan struct{}), make(chan struct{})
 	queue.Reset(&Timer{Callback: func() {
@@ -44,7 +45,8 @@ func TestTimersFireInOrderAndNeverEarly(t *testing.T) {
 }
 
 func TestTimerFiresAfterEarlierOnesAreStopped(t *testing.T) {
-	var queue TimerQueue
+	queue := NewTimerQueue()
+	defer queue.Close()
 	fired := make(chan struct{})
 	stopped, last := &Timer{Callback: func() {}}, &Timer{Callback: func() { fired <- struct{}{} }}
 	for _, gap := range []time.Duration{maxEarlyWakeup / 2, 2 * maxEarlyWakeup} {
@@ -63,7 +65,8 @@ func TestTimerFiresAfterEarlierOnesAreStopped(t *testing.T) {
 }
 
 func TestHeapStaysOrderedUnderRandomChanges(t *testing.T) {
-	var queue TimerQueue
+	queue := NewTimerQueue()
+	defer queue.Close()
 	timers, random := make([]Timer, 100), rand.New(rand.NewPCG(1, 1))
 	for range 10_000 {
 		if timer := &timers[random.IntN(len(timers))]; random.IntN(3) == 0 {

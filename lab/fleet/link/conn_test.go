@@ -2,13 +2,21 @@ package link
 
 import (
 	"net/netip"
+	"runtime"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-func newConns(t *testing.T, links *world.Links) (network *Network, conns [3]*Conn) {
+// testConn is a socket whose packets are read into a channel, as "address payload".
+type testConn struct {
+	*Conn
+	packets chan string
+}
+
+func newConns(t *testing.T, links *world.Links) (network *Network, conns [3]testConn) {
 	t.Helper()
 	network = NewNetwork(1)
 	network.SetLinks(links)
@@ -18,24 +26,28 @@ func newConns(t *testing.T, links *world.Links) (network *Network, conns [3]*Con
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		conns[index] = conn
+		conns[index] = testConn{conn, make(chan string, 8)}
+		go func() {
+			_ = conn.ReadPackets(func(payload []byte, from netip.AddrPort) bool { // fails at Close
+				conns[index].packets <- from.String() + " " + string(payload)
+				return true
+			})
+		}()
 	}
 	return network, conns
 }
 
-func send(t *testing.T, from, to *Conn, payload string) {
+func send(t *testing.T, from, to testConn, payload string) {
 	t.Helper()
-	if _, err := from.WriteTo([]byte(payload), to.LocalAddr()); err != nil {
+	if err := from.WriteSegments([]byte(payload), len(payload), udp.ConvertAddress(to.LocalAddr())); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func expectPacket(t *testing.T, to, from *Conn, expected string) {
+func expectPacket(t *testing.T, to, from testConn, expected string) {
 	t.Helper()
-	buffer := make([]byte, 1500)
-	size, address, err := to.ReadFrom(buffer)
-	if err != nil || string(buffer[:size]) != expected || address.String() != from.LocalAddr().String() {
-		t.Fatalf("got %q from %v and error %v, expected %q from %v", buffer[:size], address, err, expected, from.LocalAddr())
+	if packet := <-to.packets; packet != from.LocalAddr().String()+" "+expected {
+		t.Fatalf("got %q, expected %q from %v", packet, expected, from.LocalAddr())
 	}
 }
 
@@ -69,4 +81,22 @@ func TestOutboundOnlyNodeReceivesOnlyReplies(t *testing.T) {
 	send(t, conns[1], conns[0], "unsolicited")
 	send(t, conns[2], conns[0], "reply")
 	expectPacket(t, conns[0], conns[2], "reply")
+}
+
+func TestPausedNodeDelaysNoOtherNode(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // all sockets share one poller
+	_, conns := newConns(t, &world.Links{})
+	conns[0].Gate.SetPaused(true)
+	for range 2 {
+		send(t, conns[1], conns[0], "paused")
+		send(t, conns[1], conns[2], "running")
+		expectPacket(t, conns[2], conns[1], "running")
+	}
+	if len(conns[0].packets) > 0 {
+		t.Error("the paused node has received a packet")
+	}
+	conns[0].Gate.SetPaused(false)
+	for range 2 {
+		expectPacket(t, conns[0], conns[1], "paused")
+	}
 }

@@ -1,6 +1,10 @@
 package link
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
+)
 
 // Gate blocks goroutines while a node is paused. The zero value is open.
 type Gate struct {
@@ -27,6 +31,7 @@ func (g *Gate) Wait() {
 	opened := g.opened
 	g.mutex.Unlock()
 	if opened != nil {
+		workqueue.PrepareToBlock()
 		<-opened
 	}
 }

@@ -79,7 +79,9 @@ func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{PacketConn: socket, Gate: &Gate{}, socket: socket, udp: udp.New(socket), network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}
-	c.receive = c.receivePacket
-	return c, nil
+	plain, err := udp.New(socket)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{plainConn: plainConn{Conn: plain}, Gate: &Gate{}, network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
 }
