@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -124,9 +125,10 @@ func countSegments(data []byte, segmentSize int) int {
 // isSilentShareExhausted reports whether the queued bytes have reached the share of silent hosts.
 func (c *Conn) isSilentShareExhausted() (isExhausted bool) {
 	_ = c.raw.Control(func(descriptor uintptr) { // the write reports a closed socket
-		queuedSize, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
-		bufferSize, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
-		isExhausted = int(queuedSize) > bufferSize/silentShareDivisor
+		var memory [unix.SK_MEMINFO_VARS]uint32
+		size := uint32(unsafe.Sizeof(memory))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0) //nolint:gosec // a failure leaves zeros
+		isExhausted = memory[unix.SK_MEMINFO_WMEM_ALLOC] > memory[unix.SK_MEMINFO_SNDBUF]/silentShareDivisor
 	})
 	return isExhausted
 }
