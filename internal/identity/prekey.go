@@ -57,7 +57,12 @@ func (p *Prekey) newPreimage(network NetworkID) []byte {
 
 // Verify reports whether owner has signed p.
 func (p *Prekey) Verify(network NetworkID, owner PeerID) bool {
-	return owner.Verify(p.newPreimage(network), p.Signature)
+	return p.NewSignedMessage(network, owner).Verify()
+}
+
+// NewSignedMessage returns what Verify checks, for VerifyBatch.
+func (p *Prekey) NewSignedMessage(network NetworkID, owner PeerID) SignedMessage {
+	return SignedMessage{owner, p.newPreimage(network), p.Signature}
 }
 
 // PrekeyPair is a Prekey and its private key.

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/rand"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -36,6 +37,8 @@ type outboundPrekeySession struct {
 	expiry    time.Time
 	// secrets are those of the session.
 	secrets *sessionSecrets
+	// isVerified means that a batch has shown the signature of prekey to be valid.
+	isVerified atomic.Bool
 	// fields is set by outboundHandshake.preparation, unless prekey is invalid.
 	fields *prekeyFields
 	// replyCount is the calls that have completed. client.mutex guards it.
@@ -83,11 +86,28 @@ func (c *client) selectCallSession(call *outboundCall, now time.Time) *outboundS
 
 // prepare returns the initiator for an acceptance, or nil if the prekey is invalid.
 func (p *outboundPrekeySession) prepare(network identity.NetworkID, server identity.PeerID) *initiator {
+	if !p.isVerified.Load() && !p.prekey.Verify(network, server) {
+		return nil
+	}
 	var err error
 	if p.fields, err = writePrekeyMessage(p.secrets, network, server, &p.prekey, p.ephemeral); err != nil {
 		return nil
 	}
 	return &initiator{id: p.secrets.id, network: network, server: server, fallbackKey: p.ephemeral}
+}
+
+// verifyPrekeys checks the prekeys of contacts together, in half the time. If one is forged,
+// each is checked again when its session is prepared.
+func (c *client) verifyPrekeys(contacts []firstContact) {
+	messages := make([]identity.SignedMessage, len(contacts))
+	for index, contact := range contacts {
+		messages[index] = contact.handshake.prekeySession.prekey.NewSignedMessage(c.network, contact.handshake.to.ID)
+	}
+	if identity.VerifyBatch(messages) {
+		for _, contact := range contacts {
+			contact.handshake.prekeySession.isVerified.Store(true)
+		}
+	}
 }
 
 // erasePrekeySessions drops the expired prekey sessions and their ephemeral keys, which

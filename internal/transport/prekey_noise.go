@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"io"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -25,8 +24,6 @@ var fallbackPattern = noise.HandshakePattern{
 		{noise.MessagePatternE, noise.MessagePatternDHEE, noise.MessagePatternDHES},
 	},
 }
-
-var errForgedPrekey = errors.New("the server has not signed the prekey")
 
 // prekeyID is the start of a prekey's X25519 public key.
 type prekeyID [8]byte
@@ -53,12 +50,9 @@ func newPrekeyConfig(network identity.NetworkID, server identity.PeerID, random 
 	return config
 }
 
-// writePrekeyMessage sets the keys of secrets. It verifies one signature, and does one
-// X25519 operation.
+// writePrekeyMessage sets the keys of secrets. The server must have signed prekey. It does
+// one X25519 operation.
 func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, server identity.PeerID, prekey *identity.Prekey, ephemeral *ephemeralKey) (*prekeyFields, error) {
-	if !prekey.Verify(network, server) {
-		return nil, errForgedPrekey
-	}
 	config := newPrekeyConfig(network, server, ephemeral)
 	config.Initiator, config.PeerStatic = true, prekey.PublicKey[:]
 	state, err := noise.NewHandshakeState(config)

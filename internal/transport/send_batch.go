@@ -8,11 +8,15 @@ import (
 
 // SendBatch collects the requests of one transport that fit in one packet each. One
 // system call then sends those of a lookup, and no receiver preempts the sender between
-// them. The zero value is empty. It is not safe for concurrent use.
-type SendBatch struct{ pending *pendingPackets }
+// them. It also collects the calls that open prekey sessions, whose signatures it verifies
+// together. The zero value is empty. It is not safe for concurrent use.
+type SendBatch struct {
+	client   *client
+	pending  *pendingPackets
+	contacts []firstContact
+}
 
 type pendingPackets struct {
-	client *client
 	// buffer holds the data of packets, which belong to calls.
 	buffer  []byte
 	packets []udp.Packet
@@ -28,22 +32,44 @@ func (b *SendBatch) addPacket(c *client, call *outboundCall, packet []byte) {
 		b.pending, _ = pendingPool.Get().(*pendingPackets)
 	}
 	p := b.pending
-	p.client, p.buffer, p.calls = c, append(p.buffer, packet...), append(p.calls, call)
+	b.client, p.buffer, p.calls = c, append(p.buffer, packet...), append(p.calls, call)
 	if p.packets = append(p.packets, udp.Packet{Data: p.buffer[len(p.buffer)-len(packet):], To: call.to.Address}); len(p.packets) == udp.BatchLength {
+		b.sendPackets()
+	}
+}
+
+func (b *SendBatch) addContact(c *client, contact firstContact) {
+	if b.client, b.contacts = c, append(b.contacts, contact); len(b.contacts) == udp.BatchLength {
 		b.Flush()
 	}
 }
 
-// Flush sends the collected packets.
+// Flush sends the collected requests. It may end a call whose server has an invalid id.
 func (b *SendBatch) Flush() {
+	if b.sendPackets(); len(b.contacts) == 0 {
+		return
+	}
+	c, contacts := b.client, b.contacts
+	b.contacts = nil
+	start := func() {
+		var batch SendBatch
+		c.startFirstContacts(contacts, &batch)
+		batch.sendPackets()
+	}
+	if !c.runInline(start) {
+		c.workers.Submit(start)
+	}
+}
+
+func (b *SendBatch) sendPackets() {
 	p := b.pending
 	if p == nil {
 		return
 	}
 	for index := 0; index < len(p.packets); {
-		sentCount, err := p.client.socket.writePackets(p.packets[index:])
+		sentCount, err := b.client.socket.writePackets(p.packets[index:])
 		if index += sentCount; err != nil {
-			p.client.recordWriteError(p.calls[index], err)
+			b.client.recordWriteError(p.calls[index], err)
 			index++
 		}
 	}
