@@ -90,6 +90,7 @@ func (l *leader) observe() *policy.Observation {
 		OutageEpoch:   l.observer.outageEpoch,
 		ShortageEnds:  l.observer.shortageEnds,
 		Epoch:         l.roster.GetEpoch(),
+		EpochLag:      max(l.applyTime-l.electionTime-l.roster.GetEpoch().Since(l.electionEpoch), 0),
 		Policy:        new(l.roster.GetPolicy()),
 		IsInstalled:   l.roster.IsPolicyInstalled(),
 		IsEnforced:    l.isPolicyEnforced(),

@@ -22,6 +22,7 @@ type governor struct {
 	conversion, fillCheck passRunner
 	// servers has those that have reported in this term, within the retention.
 	servers map[identity.PeerID]serverSoftware
+	lag     epochLag
 }
 
 // NewGovernor returns the governor of the migration from v1 to v2. Its Describe
@@ -88,7 +89,9 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		first := s.startNewOnly()
 		return codec.Encode(s), first, nil
 	}
-	if input.now.Since(s.readingEpoch) >= g.parameters.ReadingInterval {
+	g.lag.observe(observation.EpochLag, input.isOldStopped())
+	if input.now.Since(s.readingEpoch)+g.lag.sinceReading >= g.parameters.ReadingInterval {
+		g.lag.shortenNotice(&s.planner.noticeTimer, input.now)
 		if g.recordReading(s, observation); s.isReadingValid {
 			s.target = g.chooseTarget(s, input)
 		}
@@ -108,7 +111,8 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	s.serverHistory.removePeers(g.countConversions(observation))
 	r := takeReading(g.parameters, observation, s)
-	elapsed := observation.Epoch.Since(s.validEpoch)
+	elapsed, lag := observation.Epoch.Since(s.validEpoch), min(g.lag.sinceReading, getMaxSilence(g.parameters))
+	g.lag.sinceReading = 0
 	// A stalled leader skips the readings that would have been invalid, and no new client can bootstrap meanwhile.
 	isConsecutive := s.isReadingValid && elapsed <= g.parameters.ReadingInterval+getMaxSilence(g.parameters)
 	if s.isReadingValid && !isConsecutive {
@@ -122,7 +126,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	if elapsed > g.getMaxReadingGap() {
 		s.restartForwardDwells()
 	}
-	if !isConsecutive {
+	if elapsed += lag; !isConsecutive {
 		elapsed = 0 // only time between consecutive valid readings counts
 	}
 	s.validEpoch, s.validDuration = observation.Epoch, s.validDuration+elapsed

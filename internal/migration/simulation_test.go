@@ -67,8 +67,10 @@ type simulation struct {
 	servers, clients []*simulatedPeer
 
 	now, electionTime, issueTime time.Duration
-	state                        []byte
-	policies                     []*policy.Policy
+	// lagShare is the part of the time that epochs omit.
+	lagShare float64
+	state    []byte
+	policies []*policy.Policy
 	// phases has the phase of each policy that changed it, genesis included.
 	phases []Phase
 }
@@ -166,9 +168,11 @@ func (s *simulation) getLatestPolicy() *policy.Policy { return s.policies[len(s.
 
 func (s *simulation) newObservation() *policy.Observation {
 	leaseBound := s.parameters.GetLeaseBound()
+	getLag := func(duration time.Duration) time.Duration { return time.Duration(s.lagShare * float64(duration)) }
+	policyAge := s.now - max(s.issueTime, s.electionTime)
 	observation := &policy.Observation{
-		Epoch: view.Epoch(s.now.Milliseconds()), Policy: s.getLatestPolicy(),
-		IsInstalled: s.now >= max(s.issueTime, s.electionTime)+leaseBound, LeaderAge: s.now - s.electionTime,
+		Epoch: view.Epoch((s.now - getLag(s.now)).Milliseconds()), EpochLag: getLag(s.now - s.electionTime), Policy: s.getLatestPolicy(),
+		IsInstalled: policyAge-getLag(policyAge) >= leaseBound, LeaderAge: s.now - s.electionTime,
 	}
 	staleCount := 0
 	for _, server := range s.servers {

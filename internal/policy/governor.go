@@ -28,8 +28,10 @@ type Server struct {
 
 // Observation is the leader's input to a Governor.
 type Observation struct {
-	// Epoch is the latest committed epoch, and the Governor's only clock.
+	// Epoch is the latest committed epoch, and the only clock that outlasts a term.
 	Epoch view.Epoch
+	// EpochLag is the real time of this term, up to that commit, that epochs omit: the duration of its commits.
+	EpochLag time.Duration
 	// Policy is the latest committed policy.
 	Policy *Policy
 	// IsInstalled means that no server can hold a lease under an older policy.
