@@ -67,7 +67,7 @@ func (w *world) checkKeyspace(k *keyspace, counts *Counts) *Violation {
 			counts.UnlistedCount++
 		}
 		// The worst reader reaches both sides, and loses exactly the replies with a hit.
-		if w.canProveAbsence(slices.DeleteFunc(slices.Clone(responders), func(r *replica) bool { return r.hasHit(getKey(record)) })) {
+		if w.canProveAbsence(slices.DeleteFunc(slices.Clone(responders), func(r *replica) bool { return r.hasHit(getKey(record)) })) && !k.isIntentLost(record, w.now) {
 			return &Violation{FalseAbsence, w.now, k.index + 1, record}
 		}
 	}
@@ -79,7 +79,9 @@ func (w *world) checkConfirmations(k *keyspace, responders []*replica, isServed 
 		return !c.isWithdrawal && (w.now+clockTolerance >= c.expiry || w.provider.isWithdrawn[c.record])
 	})
 	for _, c := range k.confirmations {
-		property, isLacking := EarlyEnd, func(r *replica) bool { return !r.isServing(c.record) }
+		property, isLacking := EarlyEnd, func(r *replica) bool {
+			return !r.isUnexpired(c.record) || !r.isServing(c.record) && (r.ownCoverage[c.epoch] || w.Mutation == DormantClaimVouches)
+		}
 		switch {
 		case !c.isWithdrawal:
 			counts.ConfirmedCount++

@@ -8,9 +8,10 @@
 // The model has one replica set in each of two keyspaces, and one provider. After every
 // tick it checks three properties:
 //
-//   - FalseAbsence: no reader proves the absence of a record that a running server serves.
+//   - FalseAbsence: no reader proves the absence of a record that a running server serves,
+//     unless every server that acknowledged its intent was rolled back to an earlier backup.
 //   - EarlyEnd: until its confirmed expiry, at most F of the servers that cover the
-//     confirming epoch lack a record.
+//     confirming epoch lack a record, or were replicas then and do not serve it.
 //   - RevivedRecord: while any server serves a withdrawn record, at most F of the servers
 //     that cover the confirming epoch lack the withdrawal.
 package filtermodel

@@ -5,6 +5,7 @@ var allFaults = []func(*schedule){
 	(*schedule).stopMachines, (*schedule).joinMachines, (*schedule).switchSoftware, (*schedule).cutOffMachines,
 	(*schedule).cutOffHolders, (*schedule).cutOffEntries, (*schedule).toggleCoordinators, (*schedule).stepClocks,
 	(*schedule).lowerQuotas, (*schedule).fillFilters, (*schedule).joinBeforeOutage,
+	(*schedule).restoreDuringIntent, (*schedule).loseEntriesOfAnnounce, (*schedule).announceBeyondSplit, (*schedule).announceAfterJoins,
 }
 
 func (s *schedule) drawCount() int {
@@ -31,6 +32,13 @@ func restartMachine(m *machine, getDisk func(*replica) disk) {
 
 func getCurrentDisk(r *replica) disk { return r.disk }
 
+func getBackup(r *replica) disk { return *r.backup }
+
+func replaceDisk(r *replica) disk {
+	r.backup = new(newDisk())
+	return newDisk()
+}
+
 func (s *schedule) crashMachines() {
 	for _, m := range s.drawMachines() {
 		m.isRunning = false
@@ -45,16 +53,13 @@ func (s *schedule) restartMachines() {
 
 func (s *schedule) restoreMachines() {
 	for _, m := range s.drawMachines() {
-		restartMachine(m, func(r *replica) disk { return *r.backup })
+		restartMachine(m, getBackup)
 	}
 }
 
 func (s *schedule) wipeMachines() {
 	for _, m := range s.drawMachines() {
-		restartMachine(m, func(r *replica) disk {
-			r.backup = new(newDisk())
-			return newDisk()
-		})
+		restartMachine(m, replaceDisk)
 	}
 }
 

@@ -42,12 +42,13 @@ func TestEachMutationBreaksItsProperty(t *testing.T) {
 	const maxScheduleCount = 3000
 	for property, mutations := range map[Property][]Mutation{
 		FalseAbsence: {
-			NoIntent, SmallIntentQuorum, NoSettledQuorum, RefreshWithoutIntent, NoFencing, SmallSourceQuorum, UnfencedGapsExpire,
+			NoIntent, SmallIntentQuorum, NoSettledQuorum, RefreshWithoutIntent, NoFencing, SmallSourceQuorum,
 			RestoreKeepsCoverage, ShrinkingAbsenceQuorum, NoMembershipLease, FullFilterDropsEntries, CopyOmitsSaturation,
-			QuotaRefusesEntries, NoEntryMargin, NoGapMargin, ConversionKeepsDeadline, SharedDeadlines, DeadlineFromOwnUpgrade,
-			FilterFromLocalRecords,
+			QuotaRefusesEntries, NoEntryMargin, ConversionKeepsDeadline, SharedDeadlines, DeadlineFromOwnUpgrade,
+			FilterFromLocalRecords, NoRestartWait, UnboundedIntent, FullPullOmitsOne, FullPullCountsNewDisk,
+			NoSuspension, GapEndsAfterRetention,
 		},
-		EarlyEnd:      {UncheckedAcknowledgement, CopyOverwritesDeadline, CopyKeepsFirstDeadline, ReusedSerial},
+		EarlyEnd:      {UncheckedAcknowledgement, CopyOverwritesDeadline, DormantClaimVouches, ReusedSerial},
 		RevivedRecord: {WithdrawalNeedsClaim, CopyOmitsWithdrawals, RestoredCatalogRenews},
 	} {
 		for _, mutation := range mutations {

@@ -4,20 +4,22 @@ import "slices"
 
 // copyJob pulls from one source after another, and counts what each covered when it was read.
 type copyJob struct {
-	// fenceEpoch is the copier's epoch at the start. Only earlier epochs can be covered.
-	fenceEpoch                             int
+	// fenceEpoch is the copier's epoch at the start. Only earlier epochs can be covered, and
+	// the filter of that one if hasWaited: the intents from before the copier's start have ended.
+	fenceEpoch int
+	hasWaited  bool
+	// sources are still to be pulled, and pulled has the firstEpoch of the others' disks.
 	sources                                []*replica
+	pulled                                 map[*replica]int
 	filterSourceCounts, recordSourceCounts [len(epochSet{})]int
 	// isRefused means that the copier's quota has refused a record.
 	isRefused bool
 }
 
-// listGaps returns the epochs that the server's filter must cover and does not. The margin
-// is for four clocks: the writer's, the holder's, the coordinator's and this server's.
+// listGaps returns the epochs that the server's filter must cover and does not.
 func (r *replica) listGaps() (gaps []int) {
-	end := r.getClock() - retention - r.world.getMargin(4*clockTolerance, NoGapMargin)
 	for epoch, past := range r.keyspace.views[:r.epoch+1] {
-		if !r.filterCoverage[epoch] && len(past.replicas) > 0 && (past.fenceTime == 0 || past.fenceTime > end) {
+		if !r.filterCoverage[epoch] && len(past.replicas) > 0 {
 			gaps = append(gaps, epoch)
 		}
 	}
@@ -50,7 +52,10 @@ func (w *world) startCopy(r *replica) {
 			sources = append(sources, source)
 		}
 	}
-	r.copy = &copyJob{fenceEpoch: r.epoch, sources: drawSubset(w, sources, len(sources))}
+	r.copy = &copyJob{
+		fenceEpoch: r.epoch, hasWaited: w.now >= r.acceptanceTime+w.getMargin(restartWait, NoRestartWait),
+		sources: drawSubset(w, sources, len(sources)), pulled: map[*replica]int{r: r.firstEpoch},
+	}
 }
 
 // continueCopy ends the job as soon as no gap is left, which is the worst case.
@@ -76,23 +81,51 @@ func (w *world) pullFromSource(r, source *replica) {
 	if !w.copyRecords(r, source) {
 		job.isRefused = true
 	}
-	if !job.isRefused || w.Mutation != QuotaRefusesEntries {
+	for epoch := range job.fenceEpoch {
+		if source.recordCoverage[epoch] {
+			job.recordSourceCounts[epoch]++
+			r.recordCoverage[epoch] = r.recordCoverage[epoch] || job.recordSourceCounts[epoch] > w.FaultCount && !job.isRefused
+		}
+	}
+	if w.drawBool(w.filterPullProbability) { // the coverage of records does not wait for the filter
+		w.pullFilter(r, source)
+	}
+}
+
+func (w *world) pullFilter(r, source *replica) {
+	job := r.copy
+	if job.pulled[source] = source.firstEpoch; !job.isRefused || w.Mutation != QuotaRefusesEntries {
 		w.copyFilter(r, source)
 	}
-	for epoch, past := range r.keyspace.views[:job.fenceEpoch] {
+	views := r.keyspace.views[:job.fenceEpoch]
+	if job.hasWaited {
+		views = views[:job.fenceEpoch+1]
+	}
+	for epoch, past := range views {
 		quorum := getSourceQuorum(len(past.replicas))
 		if w.Mutation == SmallSourceQuorum {
 			quorum--
 		}
 		if source.filterCoverage[epoch] {
 			job.filterSourceCounts[epoch]++
-			r.filterCoverage[epoch] = r.filterCoverage[epoch] || job.filterSourceCounts[epoch] >= quorum
 		}
-		if source.recordCoverage[epoch] {
-			job.recordSourceCounts[epoch]++
-			r.recordCoverage[epoch] = r.recordCoverage[epoch] || job.recordSourceCounts[epoch] > w.FaultCount && !job.isRefused
+		switch {
+		case r.filterCoverage[epoch]:
+		case job.filterSourceCounts[epoch] >= quorum:
+			r.filterCoverage[epoch] = true
+		case w.hasPulledEveryReplica(r, epoch) && w.hasPulledEveryReplica(r, job.fenceEpoch):
+			r.filterCoverage[epoch], past.isFullyPulled = true, true
 		}
 	}
+}
+
+// hasPulledEveryReplica reports whether the job of r has pulled each replica of epoch, with its disk of that time.
+func (w *world) hasPulledEveryReplica(r *replica, epoch int) bool {
+	missingCount := countMatches(r.keyspace.views[epoch].replicas, func(source *replica) bool {
+		firstEpoch, isPulled := r.copy.pulled[source]
+		return !isPulled || firstEpoch > epoch && w.Mutation != FullPullCountsNewDisk
+	})
+	return missingCount == 0 || missingCount == 1 && w.Mutation == FullPullOmitsOne
 }
 
 func (w *world) copyFilter(target, source *replica) {
@@ -107,8 +140,10 @@ func (w *world) copyFilter(target, source *replica) {
 }
 
 // copyRecords copies the withdrawals and the unexpired records, and returns false if a quota refuses one.
+// Digests omit deadlines, so a claim that target has may keep an earlier one.
 func (w *world) copyRecords(target, source *replica) (isComplete bool) {
 	isComplete = true
+	keepsDeadlines := w.drawBool(0.5)
 	for record, copied := range source.claims {
 		if end := source.withdrawalEnds[record]; end != 0 && w.Mutation != CopyOmitsWithdrawals {
 			target.addWithdrawal(record, end)
@@ -118,7 +153,7 @@ func (w *world) copyRecords(target, source *replica) (isComplete bool) {
 		}
 		if stored := &target.claims[record]; stored.deadline != 0 && w.Mutation == CopyOverwritesDeadline {
 			stored.deadline = copied.deadline
-		} else if stored.deadline != 0 && w.Mutation == CopyKeepsFirstDeadline {
+		} else if stored.deadline != 0 && keepsDeadlines {
 			copied.deadline = stored.deadline
 		}
 		isComplete = target.addClaim(record, copied) && isComplete
@@ -126,10 +161,10 @@ func (w *world) copyRecords(target, source *replica) (isComplete bool) {
 	return isComplete
 }
 
-// handOffKeys deletes the store of a former replica once all present ones have caught up.
+// handOffKeys deletes the records and the coverage of a former replica once all present ones have caught up.
 func (w *world) handOffKeys(r *replica) {
 	replicas := r.keyspace.views[r.epoch].replicas
-	if r.store == (store{}) || len(replicas) < w.ReplicaCount || slices.ContainsFunc(replicas, func(successor *replica) bool {
+	if r.filterCoverage == (epochSet{}) && r.claims == [recordCount]claim{} || len(replicas) < w.ReplicaCount || slices.ContainsFunc(replicas, func(successor *replica) bool {
 		return !successor.isReachableFrom(r.side) || successor.epoch < r.epoch || len(successor.listGaps()) > 0
 	}) {
 		return
@@ -137,7 +172,8 @@ func (w *world) handOffKeys(r *replica) {
 	for _, successor := range drawSubset(w, replicas, 3) {
 		w.copyRecords(successor, r)
 	}
-	r.store, r.filterCoverage, r.recordCoverage = store{}, epochSet{}, epochSet{}
+	r.store = store{entryEnds: r.entryEnds, saturationEnd: r.saturationEnd}
+	r.ownCoverage, r.filterCoverage, r.recordCoverage = epochSet{}, epochSet{}, epochSet{}
 }
 
 // repairRecords copies between two of the closest servers of side, listed or not. It

@@ -10,6 +10,8 @@ const (
 	horizon         = recordLifetime + membershipLease + writeGrace + 2*clockTolerance
 	// retention is K: how far ahead an intent sets a deadline.
 	retention = horizon * 5 / 2
+	// restartWait is the time from the grant after an unclean start until a copy can cover the present view.
+	restartWait = 2 * membershipLease
 )
 
 // Rules is one configuration of the protocol.
@@ -74,10 +76,19 @@ const (
 	RefreshWithoutIntent   Mutation = "a holder extends a deadline alone"
 	NoFencing              Mutation = "a copy does not fence its sources"
 	SmallSourceQuorum      Mutation = "a copy needs one source fewer"
-	UnfencedGapsExpire     Mutation = "a gap ends K after its epoch, fenced or not"
 	RestoreKeepsCoverage   Mutation = "a restart keeps the coverage of the saved epoch"
 	ShrinkingAbsenceQuorum Mutation = "R shrinks with the replica set"
 	NoMembershipLease      Mutation = "an answer needs no membership lease"
+)
+
+// Mutations of the coverage after a restart, and of the end of a gap.
+const (
+	NoRestartWait         Mutation = "a restarted server copies within its view at once"
+	UnboundedIntent       Mutation = "an intent counts acknowledgements of any age"
+	FullPullOmitsOne      Mutation = "a pull of every replica may omit one"
+	FullPullCountsNewDisk Mutation = "a pull of every replica counts a replaced disk"
+	NoSuspension          Mutation = "a gap ends although a majority of its view is cut off"
+	GapEndsAfterRetention Mutation = "a gap ends K after its epoch"
 )
 
 // Mutations of quotas.
@@ -87,11 +98,8 @@ const (
 	QuotaRefusesEntries    Mutation = "a record quota also refuses copied entries"
 )
 
-// Mutations of the margins for clock skew.
-const (
-	NoEntryMargin Mutation = "an entry ends at its deadline"
-	NoGapMargin   Mutation = "a gap ends exactly K after its fence"
-)
+// NoEntryMargin is the mutation of the margin for clock skew.
+const NoEntryMargin Mutation = "an entry ends at its deadline"
 
 // Mutations of the second keyspace and of existing stores.
 const (
@@ -105,7 +113,7 @@ const (
 const (
 	UncheckedAcknowledgement Mutation = "a server acknowledges a lease beyond the deadline"
 	CopyOverwritesDeadline   Mutation = "a copy overwrites a later deadline"
-	CopyKeepsFirstDeadline   Mutation = "a copy takes the deadline of its first source"
+	DormantClaimVouches      Mutation = "a read that omits a dormant claim is authoritative"
 	ReusedSerial             Mutation = "an announce reuses a withdrawn serial"
 )
 

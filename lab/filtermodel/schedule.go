@@ -19,6 +19,8 @@ type schedule struct {
 	refreshLead int
 	// isOutagePending stops the coordinators after their work of this tick.
 	isOutagePending bool
+	// laterFaults has the remaining steps of fault sequences, by tick.
+	laterFaults map[int][]func()
 }
 
 // Run runs the schedule of seed, and returns its first violation or nil.
@@ -30,9 +32,9 @@ func Run(rules Rules, seed uint64) (*Violation, Counts) {
 
 // newCalmSchedule returns a schedule without faults, and with no machine yet.
 func newCalmSchedule(rules Rules, seed uint64) *schedule {
-	w := &world{Rules: rules, random: rand.New(rand.NewPCG(seed, 0)), now: startTime, renewInterval: 1, grantProbability: 1}
+	w := &world{Rules: rules, random: rand.New(rand.NewPCG(seed, 0)), now: startTime, renewInterval: 1, grantProbability: 1, filterPullProbability: 1}
 	w.keyspaces = [2]*keyspace{{index: v1}, {index: v2}}
-	return &schedule{world: w, copyProbability: 1, announceProbability: 0.1, refreshProbability: 1, refreshLead: horizon}
+	return &schedule{world: w, copyProbability: 1, announceProbability: 0.1, refreshProbability: 1, refreshLead: horizon, laterFaults: map[int][]func(){}}
 }
 
 func (s *schedule) drawAdversity() {
@@ -50,9 +52,9 @@ func (s *schedule) drawAdversity() {
 	w.renewInterval, w.grantProbability = draw(w, 1, 2, 3), draw(w, 0.7, 1, 1)
 	s.faultProbability, s.healProbability = draw(w, 0.03, 0.1, 0.3), draw(w, 0.01, 0.05, 0.2)
 	s.copyProbability, s.repairProbability = draw(w, 0.05, 0.3, 1), draw(w, 0, 0, 0.2, 1)
-	s.announceProbability, s.withdrawalProbability = draw(w, 0.03, 0.1, 0.4), draw(w, 0, 0.02, 0.1)
+	s.announceProbability, s.withdrawalProbability = draw(w, 0.01, 0.03, 0.1, 0.4), draw(w, 0, 0.02, 0.1)
 	s.refreshProbability, s.refreshLead = draw(w, 0, 0.05, 0.3, 1), draw(w, recordLifetime, horizon, retention)
-	s.slowWriteProbability = draw(w, 0.2, 0.7, 1)
+	s.slowWriteProbability, w.filterPullProbability = draw(w, 0.2, 0.7, 1), draw(w, 0.5, 1, 1)
 }
 
 // addLegacyStores puts records of the earlier release on up to 3 holders each. Some holders
@@ -115,8 +117,14 @@ func (s *schedule) runTick() {
 	if w.now++; w.drawBool(s.faultProbability) {
 		draw(w, s.faults...)(s)
 	}
+	for _, inject := range s.laterFaults[w.now] {
+		inject()
+	}
 	if w.drawBool(s.healProbability) {
 		s.endFaults()
+	}
+	if !w.areCoordinatorsDown {
+		w.epochTime++
 	}
 	for _, k := range w.keyspaces {
 		w.runCoordinators(k)

@@ -40,12 +40,16 @@ type disk struct {
 	store
 	// epoch is the newest known one. The server acknowledges no write of an earlier epoch.
 	epoch int
-	// firstOwnEpoch is the first one that the server covers by being a replica.
-	firstOwnEpoch                  int
-	filterCoverage, recordCoverage epochSet
+	// firstEpoch is the first one that lists this disk, and firstOwnEpoch the first
+	// since its last unclean start that the server covers by being a replica.
+	firstEpoch, firstOwnEpoch int
+	// ownCoverage has the epochs that it covers by being a replica. The other two include those.
+	ownCoverage, filterCoverage, recordCoverage epochSet
+	// intentCount is the intents that it has stored.
+	intentCount int
 }
 
-func newDisk() disk { return disk{epoch: noEpoch, firstOwnEpoch: math.MaxInt} }
+func newDisk() disk { return disk{epoch: noEpoch, firstEpoch: math.MaxInt, firstOwnEpoch: math.MaxInt} }
 
 // replica is one machine in one keyspace.
 type replica struct {
@@ -56,12 +60,16 @@ type replica struct {
 	backup   *disk
 	// isAccepted means that the coordinators have accepted the disk since the start.
 	isAccepted bool
-	leaseEnd   int
-	copy       *copyJob
+	// acceptanceTime is that of the first grant since the start.
+	acceptanceTime, leaseEnd int
+	copy                     *copyJob
 
 	// The coordinators' state.
 	isListed            bool
 	joinTime, grantTime int
+	grantedEpoch        int
+	// suspicionTime is the epochTime at which its lease expired, or 0 unless that is why it is unlisted.
+	suspicionTime int
 }
 
 func (r *replica) isUp() bool { return r.isRunning && (r.isUpgraded || r.keyspace.index == v1) }
@@ -77,7 +85,7 @@ func (r *replica) isReplicaIn(epoch int) bool {
 func (r *replica) adoptEpoch(epoch int) {
 	for r.epoch < epoch {
 		if r.epoch++; r.epoch >= r.firstOwnEpoch && r.isReplicaIn(r.epoch) {
-			r.filterCoverage[r.epoch], r.recordCoverage[r.epoch] = true, true
+			r.ownCoverage[r.epoch], r.filterCoverage[r.epoch], r.recordCoverage[r.epoch] = true, true, true
 		}
 	}
 }
@@ -85,15 +93,20 @@ func (r *replica) adoptEpoch(epoch int) {
 // restart is an unclean start from saved, which may be a backup that nobody detects.
 func (r *replica) restart(saved disk) {
 	r.disk, r.isAccepted, r.leaseEnd, r.copy = saved, false, 0, nil
+	if r.epoch != noEpoch {
+		r.keyspace.recordRollback(r)
+	}
 	if r.epoch != noEpoch && r.world.Mutation != RestoreKeepsCoverage {
-		r.filterCoverage[r.epoch], r.recordCoverage[r.epoch], r.firstOwnEpoch = false, false, math.MaxInt
+		r.ownCoverage[r.epoch], r.filterCoverage[r.epoch], r.recordCoverage[r.epoch], r.firstOwnEpoch = false, false, false, math.MaxInt
 	}
 }
 
 type view struct {
 	replicas []*replica
-	// fenceTime is a coordinator's clock when the epoch could first grant no more deadlines, or 0.
-	fenceTime int
+	// endTime is the epochTime at which the next view was published.
+	endTime int
+	// isFullyPulled means that some server has covered the epoch by a pull of every replica.
+	isFullyPulled bool
 }
 
 type keyspace struct {
@@ -104,6 +117,7 @@ type keyspace struct {
 	views         []*view
 	isViewStale   bool
 	confirmations []confirmation
+	intents       []*intent
 }
 
 // findClosest returns up to count of the closest eligible replicas.
@@ -129,10 +143,14 @@ type world struct {
 	filterStart int
 
 	areCoordinatorsDown bool
+	// epochTime is the ticks in which the coordinators ran. No gap ends by its age before suspensionEnd.
+	epochTime, suspensionEnd int
 	// removalStart gives servers a lease to renew after an outage of the coordinators.
 	removalStart     int
 	renewInterval    int
 	grantProbability float64
+	// filterPullProbability is the share of the pulls of records that also pull the filter.
+	filterPullProbability float64
 }
 
 // addMachine adds a running server. A larger closeness makes it more likely to be a replica.

@@ -28,12 +28,16 @@ type write struct {
 	// pauseCount is the ticks between the rounds, and sendCount the requests of the
 	// second round before the writer crashes.
 	pauseCount, sendCount int
+	// resumeTime is the tick before which the writer sends nothing.
+	resumeTime int
 
 	epoch   int
 	targets []*replica
 	// The counts are for the current round and epoch. recordAckCounts is indexed like records.
 	intentAckCount, settledCount int
 	recordAckCounts              []int
+	// intent is that of the current round, or nil before its first request.
+	intent *intent
 }
 
 // confirmation is a record, renewal or withdrawal that all but F replicas of epoch have acknowledged.
@@ -56,7 +60,7 @@ func (w *world) startWrite(started *write) {
 func (w *world) startRound(current *write, epoch int) {
 	replicas := current.keyspace.views[epoch].replicas
 	current.epoch, current.targets = epoch, drawSubset(w, replicas, len(replicas))
-	current.intentAckCount, current.settledCount, current.recordAckCounts = 0, 0, make([]int, len(current.records))
+	current.intent, current.intentAckCount, current.settledCount, current.recordAckCounts = nil, 0, 0, make([]int, len(current.records))
 	if !current.needsIntent && w.drawBool(0.5) {
 		nearby := w.findReachable(current.keyspace, current.side)
 		current.targets = slices.DeleteFunc(current.targets, func(r *replica) bool { return slices.Contains(nearby, r) })
@@ -66,6 +70,9 @@ func (w *world) startRound(current *write, epoch int) {
 
 func (w *world) runWrites() {
 	w.writes = slices.DeleteFunc(w.writes, func(current *write) (hasEnded bool) {
+		if w.now < current.resumeTime {
+			return false
+		}
 		if !current.needsIntent && current.pauseCount > 0 {
 			current.pauseCount--
 			return false
@@ -105,18 +112,23 @@ func (w *world) sendRequest(current *write) {
 
 // deliverIntent ends the round at the smallest quorum. Its other requests are lost, which is the worst case.
 func (w *world) deliverIntent(current *write, target *replica, canAcknowledge bool) {
+	if current.intent == nil {
+		current.intent = &intent{records: current.records, epoch: current.epoch, deadline: current.deadline, startTime: w.now, intactAcks: map[*replica]int{}}
+		current.keyspace.intents = append(current.keyspace.intents, current.intent)
+	}
 	for _, record := range current.records {
 		target.addEntry(getKey(record), current.deadline)
 	}
-	if !canAcknowledge {
+	if target.intentCount++; !canAcknowledge || w.now >= current.intent.startTime+membershipLease && w.Mutation != UnboundedIntent {
 		return
 	}
+	current.intent.intactAcks[target] = target.intentCount
 	if current.intentAckCount++; w.now >= target.joinTime+membershipLease {
 		current.settledCount++
 	}
 	replicaCount := len(current.keyspace.views[current.epoch].replicas)
 	if current.intentAckCount >= w.getIntentQuorum(replicaCount) && current.settledCount >= w.getSettledQuorum(replicaCount) {
-		current.needsIntent = false
+		current.needsIntent, current.intent.isConfirmed = false, true
 		w.startRound(current, current.epoch)
 	}
 }

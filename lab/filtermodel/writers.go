@@ -49,12 +49,17 @@ func (s *schedule) announceKey(key int) {
 			k.confirmations = slices.DeleteFunc(k.confirmations, func(c confirmation) bool { return c.record == record })
 		}
 	}
-	p.isProvided[record], p.lastExpiry = true, max(p.lastExpiry, now+recordLifetime)
 	for _, k := range drawSubset(s.world, s.keyspaces[:], draw(s.world, 1, 2)) {
-		announce := s.newWrite(storeKind, k, side, record)
-		announce.claim, announce.needsIntent = claim{now + recordLifetime, now + retention}, s.Mutation != NoIntent
-		s.startWrite(announce)
+		s.startAnnounce(s.newWrite(storeKind, k, side, record), now)
 	}
+}
+
+// startAnnounce takes a write of one record, and the provider's clock.
+func (s *schedule) startAnnounce(announce *write, now int) {
+	p := &s.provider
+	p.isProvided[announce.records[0]], p.lastExpiry = true, max(p.lastExpiry, now+recordLifetime)
+	announce.claim, announce.needsIntent = claim{now + recordLifetime, now + retention}, s.Mutation != NoIntent
+	s.startWrite(announce)
 }
 
 // renewCatalog sends one lease for all records. Servers of the earlier release, which
