@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // Peers get ports from minPort up to but excluding maxPort, which is where the
@@ -19,6 +21,17 @@ const (
 	minPort = 12000
 	maxPort = 32768
 )
+
+// registryDirectory is shared by all processes that share the ports, so it does not follow TMPDIR.
+var registryDirectory = selectRegistryDirectory()
+
+func selectRegistryDirectory() string {
+	const sharedDirectory = "/tmp"
+	if unix.Access(sharedDirectory, unix.W_OK) == nil {
+		return sharedDirectory
+	}
+	return os.TempDir()
+}
 
 func getLoopbackAddress(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port)
@@ -46,7 +59,7 @@ func checkPortFree(port uint16) error {
 // lists this user's devnet directories, and the ports in their state files are
 // skipped. The registry stays locked until commit returns.
 func (d *Devnet) allocatePorts(ctx context.Context, count int, commit func(ports []uint16) error) error {
-	registryPath := filepath.Join(os.TempDir(), fmt.Sprintf("wayfern-devnets-%d", os.Getuid()))
+	registryPath := filepath.Join(registryDirectory, fmt.Sprintf("wayfern-devnets-%d", os.Getuid()))
 	registry, err := lockPath(ctx, registryPath, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err

@@ -27,7 +27,9 @@ func reservePorts(t *testing.T, count int) (reserved []uint16, err error) {
 }
 
 func TestPortsOfStoppedPeersStayReserved(t *testing.T) {
-	t.Setenv("TMPDIR", t.TempDir())
+	sharedDirectory := registryDirectory
+	registryDirectory = t.TempDir()
+	t.Cleanup(func() { registryDirectory = sharedDirectory })
 	// A network that lists all ports but the last 500, without binding any.
 	large, err := New(t.TempDir(), io.Discard)
 	if err != nil {
@@ -58,6 +60,13 @@ func TestPortsOfStoppedPeersStayReserved(t *testing.T) {
 	}
 	if _, err := reservePorts(t, 500); err != nil {
 		t.Errorf("the ports of a deleted network were not released: %v", err)
+	}
+}
+
+func TestProcessesWithOtherTemporaryDirectoriesShareTheRegistry(t *testing.T) {
+	expected, temporaryDirectory := selectRegistryDirectory(), t.TempDir()
+	if t.Setenv("TMPDIR", temporaryDirectory); selectRegistryDirectory() != expected {
+		t.Errorf("the registry is in %s, expected %s", selectRegistryDirectory(), expected)
 	}
 }
 
