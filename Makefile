@@ -26,7 +26,7 @@ test/clients/helia/node_modules/.package-lock.json: test/clients/helia/package-l
 	cd test/clients/helia && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error
 
 # A first verdict in about a minute: the fast packages whole, and the main paths in the simulator.
-SLOW := /wayfern(/cmd/.*|/libp2prouting|/test/.*|/lab/(filtermodel|fleet|replay|runner|seeds)|/internal/(cli|coordinator|eventloop|httpapi|migration(/completeness)?|node|quorum|routing|store/(disk|schema)|transport))?$$
+SLOW := /wayfern(/cmd/.*|/libp2prouting|/test/.*|/lab/(filtermodel|fleet|replay|runner|seeds)|/internal/(blockers|cli|coordinator|eventloop|httpapi|migration(/completeness)?|node|quorum|routing|store/(disk|schema)|transport))?$$
 CORE_TESTS := EveryPairingFindsContent TooFewServersConfirmNothing RecordExpiresWithoutItsProvider \
 	BulkReportsUnconfirmedIDsAndRetriesThem RenewalSendsNoEntriesAndOmitsWithdrawnContent \
 	CutOffReplicaSetIsNeverReportedMissing RecordOnThreeHoldersSurvivesLosingTwo RestartOfEverythingLosesNothing \
@@ -52,7 +52,7 @@ test:
 
 # These packages run in virtual time on one goroutine, where the race detector
 # finds nothing and is ten times slower. Only the parallel simulator needs it.
-SIMULATED := /(lab/(simulation|checker|runner|seeds|filtermodel)|internal/(migration|routing|roster)|test/(mutation|sim/[a-z]+))$$
+SIMULATED := /(lab/(simulation|checker|runner|seeds|filtermodel)|internal/(blockers|migration|routing|roster)|test/(mutation|sim/[a-z]+))$$
 
 # lab/replay runs alone, because it requires a rate of grants after a crash.
 test-unit:

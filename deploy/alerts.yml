@@ -2,18 +2,32 @@
 groups:
   - name: wayfern-process
     rules:
+      # Servers come and go, so these two are for coordinators and clients. A target
+      # that is down has no role, and so the first takes the one that it last had.
       - alert: WayfernProcessDown
-        expr: up{job="wayfern"} == 0
+        expr: up{job="wayfern"} == 0 and on (instance) last_over_time(wayfern_build_info{role=~"coordinator|client"}[1d])
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Read its log."
       - alert: WayfernNotReady
-        expr: wayfern_ready == 0
+        expr: wayfern_ready == 0 unless on (instance) wayfern_build_info{role="server"}
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz says why."
+      - alert: WayfernDiskNearlyFull
+        expr: wayfern_disk_available_bytes / wayfern_disk_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} left. Enlarge it, and delete nothing in the data directory."
+      - alert: WayfernUpgradeNeeded
+        expr: count(wayfern_upgrade_needed == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The network is leaving the software of {{ $value }} peers behind. Replace wayfern-v1 by wayfern."
       - alert: WayfernLookupsUnavailable
         expr: >
           sum by (instance) (rate(wayfern_lookups_total{outcome="unavailable"}[5m]))
@@ -53,6 +67,57 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Keyspace v{{ $labels.keyspace }} of {{ $labels.instance }} will soon refuse writes. Raise max_entries or max_lease_bytes, or add servers."
+
+  # At a churn of 30% an hour, 5% of the servers crash in 10 minutes, and as many are joining.
+  - name: wayfern-servers
+    rules:
+      - record: wayfern:servers:seen_10m
+        expr: count(count by (instance) (last_over_time(wayfern_build_info{role="server"}[10m])))
+      # The limit is twice the expected losses, plus 3 standard deviations for small networks.
+      - alert: WayfernServersLost
+        expr: >
+          wayfern:servers:seen_10m - (count(wayfern_build_info{role="server"}) or vector(0))
+          > 0.1 * wayfern:servers:seen_10m + 3 * sqrt(0.1 * wayfern:servers:seen_10m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers stopped answering within 10 minutes, which churn does not explain. Run wayfern membership list."
+      - record: wayfern:servers:unready_ratio
+        expr: 1 - avg(wayfern_ready and on (instance) wayfern_build_info{role="server"})
+      - alert: WayfernServersNotReady
+        expr: wayfern:servers:unready_ratio > 0.25
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the servers are not ready. The status of any of them says why."
+      - alert: WayfernServerStuck
+        expr: wayfern_ready == 0 and on (instance) wayfern_build_info{role="server"} and on () wayfern:servers:unready_ratio <= 0.25
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready for an hour. Its /readyz says why."
+      # Readers and writers work around a slow server, so their latencies do not show it.
+      - alert: WayfernServerSlow
+        expr: >
+          (
+            1 - (rate(wayfern_served_request_duration_seconds_bucket{lane="read", le="0.128"}[5m])
+              or rate(wayfern_served_request_duration_seconds_bucket{lane="write", le="1.024"}[5m]))
+            / ignoring (le) rate(wayfern_served_request_duration_seconds_count[5m])
+          ) > 0.1
+          and increase(wayfern_served_request_duration_seconds_count[5m]) >= 20
+          and on (instance) wayfern_build_info{role="server"}
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow for {{ $value | humanizePercentage }} of its {{ $labels.lane }} requests. Check its CPU and disk, or stop it."
+      - alert: WayfernServerOverloaded
+        expr: >
+          sum by (instance) (rate(wayfern_requests_shed_total{reason=~"overloaded|expired"}[5m]))
+          > 0.05 * sum by (instance) (rate(wayfern_served_requests_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds over 5% of its requests. Give it more cores, or add servers."
 
   # Only the leading coordinator exports the network's state. max() keeps an alert
   # firing when the leader changes.

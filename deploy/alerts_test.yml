@@ -30,8 +30,18 @@ tests:
   - name: every alert fires
     interval: 1m
     input_series:
-      - {series: 'up{job="wayfern"}', values: 0x60}
-      - {series: wayfern_ready, values: 0x60}
+      - {series: 'up{job="wayfern",instance="c"}', values: 1 0x59}
+      - {series: 'wayfern_build_info{instance="c",role="coordinator"}', values: 1 stale}
+      - {series: 'wayfern_ready{instance="d"}', values: 0x60}
+      - {series: 'wayfern_build_info{instance="s",role="server"}', values: 1x60}
+      - {series: 'wayfern_ready{instance="s"}', values: 0x60}
+      - {series: 'wayfern_served_request_duration_seconds_bucket{instance="s",lane="write",le="1.024"}', values: 0+80x60}
+      - {series: 'wayfern_served_request_duration_seconds_count{instance="s",lane="write"}', values: 0+100x60}
+      - {series: 'wayfern_served_requests_total{instance="s"}', values: 0+100x60}
+      - {series: 'wayfern_requests_shed_total{instance="s",reason="overloaded"}', values: 0+10x60}
+      - {series: wayfern_disk_available_bytes, values: 5x60}
+      - {series: wayfern_disk_capacity_bytes, values: 100x60}
+      - {series: wayfern_upgrade_needed, values: 1x60}
       - {series: 'wayfern_lookups_total{outcome="found"}', values: 0+1000x60}
       - {series: 'wayfern_lookups_total{outcome="unavailable"}', values: 0+20x60}
       - {series: 'wayfern_lookups_total{outcome="version_refused"}', values: 0+1x60}
@@ -52,7 +62,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{value: 15}]
+        exp_samples: [{value: 20}]
   - name: a blocked mark fires after two days
     interval: 1m
     input_series:

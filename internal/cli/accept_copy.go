@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/node"
 )
 
@@ -20,9 +19,9 @@ Use this command only if the original was stopped before the copy, and never
 runs again. With an older copy, it can lose writes and cause wrong answers.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addDataDirectoryFlag(command)
+	flags := addDataDirectoryFlag(command).addSourceFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		key, network, _, err := config.LoadDirectory(flags.path)
+		key, network, _, err := flags.getSources().Load()
 		if err != nil {
 			return markInvalidInput(err)
 		}

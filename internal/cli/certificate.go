@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,15 +67,12 @@ func newIssueCommand() *cobra.Command {
 }
 
 func newInstallCommand() *cobra.Command {
-	var directory string
+	var flags *directoryFlags
 	command := &cobra.Command{
 		Use:   "install [FILE] --data-dir D",
 		Short: "Copy a server's certificate from FILE or standard input; a running server uses it at once",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if directory = cmp.Or(directory, os.Getenv(dataDirectoryVariable)); directory == "" {
-				return markInvalidInput(errors.New("--data-dir is required"))
-			}
 			input := command.InOrStdin()
 			if len(arguments) == 1 && arguments[0] != "-" {
 				file, err := os.Open(arguments[0])
@@ -86,17 +82,17 @@ func newInstallCommand() *cobra.Command {
 				defer file.Close()
 				input = file
 			}
-			return installCertificate(command, directory, input)
+			return installCertificate(command, flags.getSources(), input)
 		},
 	}
-	command.Flags().StringVar(&directory, "data-dir", "", "data `directory` of the server (required, or "+dataDirectoryVariable+")")
-	cobra.CheckErr(command.MarkFlagDirname("data-dir"))
+	flags = addDataDirectoryFlag(command).addSourceFlags(command)
 	return command
 }
 
-func installCertificate(command *cobra.Command, directory string, input io.Reader) error {
-	key, keyErr := config.LoadKey(filepath.Join(directory, config.KeyFileName))
-	network, networkErr := config.LoadNetwork(filepath.Join(directory, config.NetworkFileName))
+func installCertificate(command *cobra.Command, sources config.Sources, input io.Reader) error {
+	directory := sources.Directory
+	key, keyErr := config.LoadKey(sources.GetKeyPath())
+	network, networkErr := config.LoadNetwork(sources.GetNetworkPath())
 	if err := errors.Join(keyErr, networkErr); err != nil {
 		return markInvalidInput(err)
 	}

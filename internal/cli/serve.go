@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -51,11 +49,16 @@ func newServeCommand(program Program) *cobra.Command {
 		Short: "Run a server, a client or a coordinator",
 		Long: `Run a server, a client or a coordinator.
 
-A flag overrides the environment variable WAYFERN_KEY, which overrides the key in config.toml.`,
+A flag overrides the environment variable WAYFERN_KEY, which overrides the key in config.toml.
+With --network-file, the data directory may be empty, and gets a random key unless --key-file is set.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addDirectoryFlags(command)
+	flags := addDirectoryFlags(command).addSourceFlags(command)
+	foundUntil := command.Flags().String("found-until", "", "with --network-file, let a coordinator with an empty directory found the network until this RFC 3339 `time` (or "+foundUntilVariable+")")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := flags.prepareVolume(*foundUntil); err != nil {
+			return err
+		}
 		loaded, err := flags.loadDirectory(command.ErrOrStderr())
 		if err != nil {
 			return err
@@ -156,11 +159,7 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	} else {
 		defer stopTokenSocket()
 	}
-	process.Registry().MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "wayfern_build_info", Help: "Always 1.",
-			ConstLabels: prometheus.Labels{"version": getBuildVersion(), "protocol": fmt.Sprint(d.api.Version), "role": string(d.settings.Role)},
-		}, func() float64 { return 1 }))
+	d.api.SystemMetrics = d.newSystemMetrics()
 	recorder := statuspage.NewRecorder(process.Registry())
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	defer stopMonitors()
@@ -168,6 +167,11 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	go httpapi.LogHealth(monitorContext, process, d.api, d.network.MembershipLease)
 	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
 	server := newServer(d.api)
+	stopMetrics, err := d.startMetricsListener(server)
+	if err != nil {
+		return errors.Join(err, listener.Close(), process.Close())
+	}
+	defer stopMetrics()
 	serveErrors := make(chan error, 1)
 	listener = httpapi.NewLingeringListener(listener, drainTimeout)
 	go func() {

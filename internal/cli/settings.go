@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -30,8 +29,10 @@ var settingChoices = map[string][]string{
 
 // directoryFlags is --data-dir and one flag for each key of config.toml.
 type directoryFlags struct {
-	path     string
-	settings []*settingFlag
+	path string
+	// keyPath and networkPath are empty without addSourceFlags.
+	keyPath, networkPath string
+	settings             []*settingFlag
 }
 
 // settingFlag implements pflag.Value.
@@ -106,18 +107,19 @@ type directory struct {
 func (d *directoryFlags) loadDirectory(logOutput io.Writer) (loaded directory, err error) {
 	overrides, unknownNames := config.ParseEnvironment(os.Environ())
 	loaded.path = d.path
-	exposure := config.DescribeExposure(filepath.Join(d.path, config.KeyFileName))
-	if loaded.key, loaded.network, loaded.settings, err = config.LoadDirectory(d.path, append(overrides, d.getOverrides()...)...); err != nil {
+	sources := d.getSources()
+	exposure := config.DescribeExposure(sources.GetKeyPath())
+	if loaded.key, loaded.network, loaded.settings, err = sources.Load(append(overrides, d.getOverrides()...)...); err != nil {
 		return loaded, markInvalidInput(err)
 	}
 	loaded.logger = newLogger(logOutput, loaded.settings)
 	// Not an error: orchestrators derive variables such as WAYFERN_PORT from a service's name.
 	for _, name := range slices.DeleteFunc(unknownNames, func(name string) bool {
-		return name == dataDirectoryVariable || name == tokenFileVariable || name == urlVariable
+		return slices.Contains([]string{dataDirectoryVariable, tokenFileVariable, urlVariable, keyFileVariable, networkFileVariable, foundUntilVariable}, name)
 	}) {
 		loaded.logger.Warn("ignoring an environment variable that names no key of "+config.PeerFileName, "variable", name)
 	}
-	if exposure != "" {
+	if exposure != "" && config.DescribeExposure(sources.GetKeyPath()) == "" { // a read-only key for a group is as intended
 		loaded.logger.Warn("the key file was open to other users", "detail", exposure)
 	}
 	return loaded, nil
@@ -138,7 +140,7 @@ func newConfigCommand() *cobra.Command {
 		Short: "Check a data directory's configuration, and print what serve would use",
 		Args:  cobra.NoArgs,
 	}
-	flags := addDirectoryFlags(command)
+	flags := addDirectoryFlags(command).addSourceFlags(command)
 	isNetwork := command.Flags().Bool("network", false, "print "+config.NetworkFileName+" with its defaults, instead of "+config.PeerFileName)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		loaded, err := flags.loadDirectory(command.ErrOrStderr())

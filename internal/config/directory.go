@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -46,24 +45,7 @@ func InitDirectory(directory string, key identity.Key, network *Network, setting
 	return SaveKey(keyPath, key)
 }
 
-// LoadDirectory reads the configuration files of a data directory. It makes them durable,
-// since they may just have been copied or edited, and the saved data is useless without them.
-func LoadDirectory(directory string, overrides ...Override) (key identity.Key, network *Network, settings Peer, err error) {
-	if key, err = LoadKey(filepath.Join(directory, KeyFileName)); errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("data directory %s is not initialized; run the init command: %w", directory, err)
-	}
-	if err != nil {
-		return key, nil, settings, err
-	}
-	if network, err = LoadNetwork(filepath.Join(directory, NetworkFileName)); errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("copy the network file into data directory %s: %w", directory, err)
-	}
-	if err != nil {
-		return key, nil, settings, err
-	}
-	for _, name := range []string{".", KeyFileName, NetworkFileName, PeerFileName} {
-		_ = syncFile(filepath.Join(directory, name)) // they may be on a read-only file system
-	}
-	settings, err = LoadPeer(filepath.Join(directory, PeerFileName), overrides...)
-	return key, network, settings, err
+// LoadDirectory is Sources.Load for a data directory that has all its files.
+func LoadDirectory(directory string, overrides ...Override) (identity.Key, *Network, Peer, error) {
+	return Sources{Directory: directory}.Load(overrides...)
 }

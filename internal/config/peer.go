@@ -42,6 +42,8 @@ type Peer struct {
 	API string `toml:"api" comment:"The TCP address of the HTTP API."`
 	// IsAPITokenRequired makes programs on this host present the token too.
 	IsAPITokenRequired bool `toml:"api_token_required" comment:"Require api.token for changes from this host too."`
+	// MetricsListen is empty, or the TCP address of a listener that has no part of the API.
+	MetricsListen string `toml:"metrics_listen" comment:"A TCP address for only /metrics, /healthz and /readyz. The default is none."`
 	// ProviderAddresses are the multiaddrs in this peer's records. The default
 	// is the protocol's own address.
 	ProviderAddresses []string `toml:"provider_addresses" flag:"provider-address" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`

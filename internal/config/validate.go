@@ -37,6 +37,12 @@ func (c *checker) requireReachable(name string, address netip.AddrPort) {
 		"%s has address %s, expected a unicast IP address and a port other than 0", name, address)
 }
 
+func isHostAndPort(address string) bool {
+	_, port, splitErr := net.SplitHostPort(address)
+	_, portErr := strconv.ParseUint(port, 10, 16)
+	return splitErr == nil && portErr == nil
+}
+
 // requireAddress returns the HOST:PORT of named.
 func (c *checker) requireAddress(role string, named NamedEndpoint) string {
 	id, address, _ := strings.Cut(named.String(), "@")
@@ -122,9 +128,8 @@ func (p Peer) Validate() error {
 	if p.Advertise.IsValid() {
 		c.requireReachable("advertise", p.Advertise)
 	}
-	_, port, splitErr := net.SplitHostPort(p.API)
-	_, portErr := strconv.ParseUint(port, 10, 16)
-	c.require(splitErr == nil && portErr == nil, `api is %q, expected HOST:PORT, such as "127.0.0.1:4180"`, p.API)
+	c.require(isHostAndPort(p.API), `api is %q, expected HOST:PORT, such as "127.0.0.1:4180"`, p.API)
+	c.require(p.MetricsListen == "" || isHostAndPort(p.MetricsListen), `metrics_listen is %q, expected HOST:PORT, such as "0.0.0.0:4190"`, p.MetricsListen)
 	c.require(p.MaxAnnounceRate >= 0, "max_announce_rate is %d, expected 0 (no limit) or more", p.MaxAnnounceRate)
 	c.require(p.MaxEntries >= 0, "max_entries is %d, expected 0 (no limit) or more", p.MaxEntries)
 	c.require(p.MaxEntriesPerWriter >= 0, "max_entries_per_writer is %d, expected 0 (no limit) or more", p.MaxEntriesPerWriter)

@@ -21,10 +21,8 @@ const profilePath = "/debug/pprof/"
 
 func isProfilePath(path string) bool { return strings.HasPrefix(path, profilePath) }
 
-func (a *api) getHealthRoutes() []route {
+func (a *api) getProfileRoutes() []route {
 	return []route{
-		{"GET /healthz", accessMonitor, jsonHandler(a.checkHealth)},
-		{"GET /readyz", accessMonitor, jsonHandler(a.checkReadiness)},
 		{"GET " + profilePath, accessAdmin, http.HandlerFunc(pprof.Index)},
 		{"GET " + profilePath + "profile", accessAdmin, http.HandlerFunc(pprof.Profile)},
 		{"GET " + profilePath + "trace", accessAdmin, http.HandlerFunc(pprof.Trace)},

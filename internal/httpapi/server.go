@@ -87,6 +87,8 @@ type Config struct {
 	IsTokenRequired bool
 	// DescriptorLimit is how many files the process may open, or 0 if that is unknown.
 	DescriptorLimit uint64
+	// SystemMetrics, which may be nil, is served beside the registry of the process.
+	SystemMetrics prometheus.Gatherer
 	// GetWarning, which may be nil, returns one more warning for a peer's status, or "".
 	GetWarning func() string
 	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.

@@ -4,8 +4,7 @@ import (
 	"context"
 	"net/http"
 	"os"
-
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
@@ -13,14 +12,13 @@ import (
 )
 
 func (a *api) getStatusRoutes() []route {
-	return append(a.getHealthRoutes(), []route{
-		{"GET /metrics", accessMonitor, promhttp.HandlerFor(a.process.Registry(), promhttp.HandlerOpts{})},
+	return slices.Concat(a.getMonitoringRoutes(), a.getProfileRoutes(), []route{
 		{"GET " + statusPath, accessMonitor, jsonHandler(a.getStatus)},
 		{"GET " + networkPath, accessMonitor, jsonHandler(a.getNetworkStatus)},
 		{"GET " + configurationPath, accessMonitor, jsonHandler(a.getConfiguration)},
 		{"GET " + serversPath, accessMonitor, jsonHandler(a.listServers)},
 		{"GET " + coordinatorsPath, accessMonitor, jsonHandler(a.listCoordinators)},
-	}...)
+	})
 }
 
 // NewJSONHandler responds with the result of handle as JSON, or with its error.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -33,6 +34,15 @@ var ErrDirectoryInUse = errors.New("in use by another process")
 
 func getStoreDirectory(dataDirectory string, version keyspace.Version) string {
 	return filepath.Join(dataDirectory, storeName, fmt.Sprintf("v%d", version))
+}
+
+// IsDirectoryUsed reports whether a process has started in a data directory.
+func IsDirectoryUsed(directory string) (bool, error) {
+	_, err := os.Stat(filepath.Join(directory, ownerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // claimDirectory creates and locks a data directory, and checks that its data

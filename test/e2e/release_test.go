@@ -59,6 +59,10 @@ func TestRelease(t *testing.T) {
 		requireNoError(t, os.RemoveAll(clone))
 		checkInstallation(t, prefix)
 	})
+	t.Run("containers", func(t *testing.T) {
+		t.Parallel()
+		runContainers(t, archive)
+	})
 	t.Run("deployment guide", func(t *testing.T) {
 		t.Parallel()
 		followDeploymentGuide(t, archive, false)
