@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestGuaranteesPageNamesExistingTests(t *testing.T) {
+func TestGuaranteesAndKnownIssuesNameExistingTests(t *testing.T) {
 	const namePattern = `((?:Test|Fuzz)[A-Z]\w*)`
 	declaration, isDeclared, root := regexp.MustCompile(`(?m)^func `+namePattern+`\(`), map[string]bool{}, os.DirFS(".")
 	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -24,14 +24,16 @@ func TestGuaranteesPageNamesExistingTests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := fs.ReadFile(root, "docs/guarantees.md")
-	names := regexp.MustCompile(namePattern).FindAllString(string(page), -1)
-	if err != nil || len(names) == 0 {
-		t.Fatalf("the page names %d tests, with error %v", len(names), err)
-	}
-	for _, name := range names {
-		if !isDeclared[name] {
-			t.Errorf("docs/guarantees.md names %s, which no test file declares", name)
+	for _, path := range []string{"docs/guarantees.md", "docs/known-issues.md"} {
+		page, err := fs.ReadFile(root, path)
+		names := regexp.MustCompile(namePattern).FindAllString(string(page), -1)
+		if err != nil || len(names) == 0 {
+			t.Fatalf("%s names %d tests, with error %v", path, len(names), err)
+		}
+		for _, name := range names {
+			if !isDeclared[name] {
+				t.Errorf("%s names %s, which no test file declares", path, name)
+			}
 		}
 	}
 }

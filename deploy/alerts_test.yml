@@ -71,3 +71,19 @@ tests:
       - expr: count(ALERTS{alertname="WayfernV2LacksRecords", alertstate="firing"})
         eval_time: 50h
         exp_samples: [{value: 1}]
+  - name: one stuck server fires after an hour
+    interval: 1m
+    input_series:
+      - {series: 'wayfern_build_info{instance="a",role="server"}', values: 1x70}
+      - {series: 'wayfern_build_info{instance="b",role="server"}', values: 1x70}
+      - {series: 'wayfern_build_info{instance="c",role="server"}', values: 1x70}
+      - {series: 'wayfern_build_info{instance="d",role="server"}', values: 1x70}
+      - {series: 'wayfern_ready{instance="a"}', values: 0x70}
+      - {series: 'wayfern_ready{instance="b"}', values: 1x70}
+      - {series: 'wayfern_ready{instance="c"}', values: 1x70}
+      - {series: 'wayfern_ready{instance="d"}', values: 1x70}
+      - {series: wayfern_coordinator_leader, values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="WayfernServerStuck",instance="a"}', value: 1}]

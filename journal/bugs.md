@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its tests. All finders were models. The README's [known issues](../README.md#known-issues) list what is still open.
+Each entry says who found the bug, how it showed, its cause, its fix and its tests. All finders were models. The [known issues](../docs/known-issues.md) list what is still open.
 
 | Bug | Subject | State |
 |---|---|---|
