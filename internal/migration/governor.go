@@ -22,7 +22,9 @@ type governor struct {
 	conversion, fillCheck passRunner
 	// servers has those that have reported in this term, within the retention.
 	servers map[identity.PeerID]serverSoftware
-	lag     epochLag
+	// upgradeNotice is that of the last call of Advance, or nil.
+	upgradeNotice *policy.UpgradeNotice
+	lag           epochLag
 }
 
 // NewGovernor returns the governor of the migration from v1 to v2. Its Describe
@@ -97,6 +99,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		}
 		g.updateStop(s, input)
 	}
+	g.upgradeNotice = g.newUpgradeNotice(s)
 	g.advancePasses(s, input, observation)
 	// Statuses show the predecessor of such a policy, so its successor waits, unless that
 	// cancels the step to PreferNew or v2 confirms no write.
@@ -143,7 +146,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	s.serverHistory.addReading(r.servers.getKnownTally(), aging, g.getRetention())
 	s.lowClientHistory.addReading(r.clients.getLow(), aging, g.getForwardClientRetention())
 	s.highClientHistory.addReading(r.clients.getHigh(), aging, g.getRetention())
-	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), r.low)
+	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), s.timeline.selectShares(r))
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}

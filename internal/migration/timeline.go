@@ -42,6 +42,19 @@ func (p *point) getDistance(other *point) int {
 // timeline is the adoption since the network began. It is for display only.
 type timeline []point
 
+// selectShares keeps each share of the last point while r leaves it possible. Peers that are
+// only missing, as during a restart, widen the range of a reading, and so move no curve.
+func (t timeline) selectShares(r *reading) shares {
+	if len(t) == 0 {
+		return r.low
+	}
+	last := t[len(t)-1]
+	selectShare := func(previous int, low, high float64) float64 {
+		return max(low, min(high, (float64(previous)+0.5)/shareScale)) // the half undoes the rounding
+	}
+	return shares{selectShare(last.serverShare, r.low.server, r.high.server), selectShare(last.clientShare, r.low.client, r.high.client)}
+}
+
 func (t *timeline) addReading(epoch view.Epoch, phase Phase, measured shares) {
 	added := point{epoch, phase, int(measured.server * shareScale), int(measured.client * shareScale)}
 	if len(*t) > 0 && added.getDistance(&(*t)[len(*t)-1]) < minPointDistance {
@@ -65,8 +78,8 @@ func (t timeline) findLeastSignificant() (leastIndex int) {
 	return leastIndex
 }
 
-// PointStatus is the adoption from one time until the next point. The shares are
-// those that decide forward steps, and ClientShare is 1 without clients.
+// PointStatus is the adoption from one time until the next point. A share rises with the one that decides
+// forward steps, and falls with the one that decides steps back. ClientShare is 1 without clients.
 type PointStatus struct {
 	AgeSeconds  float64 `json:"age_seconds"`
 	Phase       Phase   `json:"phase"`
