@@ -133,14 +133,18 @@ mv saved.key volumes/wayfern-server-0/identity.key
 start_pod wayfern-server-0
 wait_until_ready wayfern-server-0
 
-# All pods crash, and one of each kind loses its volume.
+# All pods crash, and a coordinator loses its volume. Then a server does.
 for pod in "${pods[@]}"; do signal_pod KILL "$pod"; done
 wait
-rm -r volumes/wayfern-coordinator-4/* volumes/wayfern-server-3/*
+rm -r volumes/wayfern-coordinator-4/*
 for pod in "${pods[@]}"; do start_pod "$pod"; done
-wait_until_ready "${pods[@]::8}"
+wait_until_ready "${pods[@]}"
 [ "$(get_id wayfern-server-0)" = "$id" ] || fail "the server has a new key"
-execute wayfern-server-3 status --wait 3m
+signal_pod KILL wayfern-server-3
+wait "${runtime_pids[wayfern-server-3]}" || true
+rm -r volumes/wayfern-server-3/*
+start_pod wayfern-server-3
+wait_until_ready wayfern-server-3
 execute wayfern-server-3 find "$cid"
 ! grep -E "open to other users|ignoring an environment variable|cannot open the socket" ./*.log || fail "a start has logged a warning"
 
