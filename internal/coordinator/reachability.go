@@ -97,3 +97,6 @@ func (*topology) IsCongested() bool { return false }
 
 // HasLateReplies implements relay.Topology.
 func (*topology) HasLateReplies() bool { return false }
+
+// HasOverloadSigns implements relay.Topology.
+func (*topology) HasOverloadSigns() bool { return false }

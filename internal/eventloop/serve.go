@@ -110,9 +110,10 @@ func (l *Loop) enqueueRequest(request *inboundRequest) {
 	}
 	if !isWithinShare || threshold.Refuses(wire.GetPriority(request.message)) {
 		l.shed.Overloaded++
-		threshold = l.shedder.AddRefusal(threshold, request.arrivalTime)
+		refusal := wire.NewOverloadFailure(threshold)
+		refusal.IsLasting = l.shedder.AddRefusal(threshold, request.arrivalTime)
 		l.mutex.Unlock()
-		request.sendReply(wire.NewOverloadFailure(threshold))
+		request.sendReply(refusal)
 		return
 	}
 	request.lane.requests.Push(request)

@@ -163,7 +163,7 @@ func (l *Limiter) detectSharedOverload(elapsed, now time.Duration) {
 	switch {
 	case l.queueDelay < excessDelay || !l.hasSaturatedMajority() || !l.IsAtMinimum():
 		l.excessTime = 0
-	case l.excessTime == 0 || elapsed > overloadMemory:
+	case l.excessTime == 0 || elapsed > saturationMemory:
 		l.excessTime = now - l.queueDelay
 	case now-l.excessTime >= OverloadDelay:
 		l.startOverload(now)

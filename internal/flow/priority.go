@@ -16,10 +16,6 @@ type Threshold uint8
 // Saturated is the threshold of a server whose reads queue, but which refuses none yet.
 const Saturated Threshold = 1
 
-// Overloaded replaces the threshold in the refusals of a server that has refused most priorities
-// for OverloadDelay. A caller with few operations has no history of its own from which to know that.
-const Overloaded Threshold = math.MaxUint8
-
 // DrawPriority returns the priority of a new operation, which is above Saturated.
 func DrawPriority(random *rand.Rand) Priority { return Priority(2 + random.IntN(math.MaxUint8-1)) }
 

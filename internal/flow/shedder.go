@@ -63,18 +63,17 @@ type Shedder struct {
 	overloadStart, overloadEnd time.Duration
 }
 
-// AddRefusal records that threshold has refused a request, and returns the threshold to report.
-func (s *Shedder) AddRefusal(threshold Threshold, now time.Duration) Threshold {
+// AddRefusal records that threshold has refused a request, and reports whether the server has refused
+// most priorities for OverloadDelay. A caller with few operations has no history from which to know that.
+func (s *Shedder) AddRefusal(threshold Threshold, now time.Duration) (isLasting bool) {
 	if threshold < majorityThreshold {
-		return threshold
+		return false
 	}
 	if now >= s.overloadEnd {
 		s.overloadStart = now
 	}
-	if s.overloadEnd = now + maxRefusalGap; now-s.overloadStart >= OverloadDelay {
-		return Overloaded
-	}
-	return threshold
+	s.overloadEnd = now + maxRefusalGap
+	return now-s.overloadStart >= OverloadDelay
 }
 
 // excludeSuspension returns the part of delay during which the server was running. A

@@ -56,7 +56,7 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 			bridged.Reason = direct.describe()
 		}
 		if result.Outcome == Unavailable && l.shedReason != "" {
-			bridged.Threshold = min(max(flow.Threshold(priority), 1), flow.Overloaded-1)
+			bridged.Threshold = max(flow.Threshold(priority), 1)
 		}
 		done(bridged)
 	}

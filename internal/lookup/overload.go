@@ -203,7 +203,14 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	if l.refusedCount++; l.refusedCount == 1 {
 		l.firstRefuser = from.ID
 	}
-	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
+	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 {
+		return
+	}
+	if failure.IsLasting && !l.hasLongTimeout && l.Router.Limiter.IsAtMinimum() && l.Router.IsOverloadConfirmed() {
+		l.shedReason = networkOverloadReason
+		return
+	}
+	if !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
 	if l.isBridged || l.canShed() {

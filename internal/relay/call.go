@@ -223,7 +223,7 @@ func (c *call) isCongested() bool {
 	if query, isQuery := c.request.(*wire.Query); isQuery {
 		// A lookup's slowest replies come last, and none follows to end the congestion that they indicate.
 		isStalled := query.Read != nil && query.Priority == 0 && c.getQueryAge() >= c.network.RequestTimeout/stallDivisor
-		return !isStalled && c.Topology.IsCongested()
+		return c.Topology.HasOverloadSigns() || !isStalled && c.Topology.IsCongested()
 	}
 	return c.Topology.HasLateReplies()
 }

@@ -39,6 +39,8 @@ type Topology interface {
 	IsCongested() bool
 	// HasLateReplies is IsCongested, unless timeouts alone cause that.
 	HasLateReplies() bool
+	// HasOverloadSigns reports whether a saturated server has refused or delayed a query since the last prompt reply.
+	HasOverloadSigns() bool
 }
 
 // Host is a host.Host whose calls use relays when they must. It also serves the

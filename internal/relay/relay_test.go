@@ -39,6 +39,8 @@ func (listedServers) IsCongested() bool { return false }
 
 func (listedServers) HasLateReplies() bool { return false }
 
+func (listedServers) HasOverloadSigns() bool { return false }
+
 func (listedServers) GetSilenceDelay(identity.Endpoint) time.Duration { return 5 * linkDelay }
 
 // testPeer answers every request with Empty, after delay.

@@ -103,7 +103,9 @@ func (r *Router) recordSuccess(contact identity.Contact, roundTrip, now time.Dur
 }
 
 func (r *Router) recordFailure(endpoint identity.Endpoint, sendTime time.Duration) {
-	r.upkeep.pacer.AddTimeout(sendTime, r.Uptime())
+	if r.upkeep.pacer.AddTimeout(sendTime, r.Uptime()); r.HasOverloadSigns() {
+		return // a table that is emptied now would be rebuilt under the overload
+	}
 	for _, s := range r.spaces {
 		// Calls that overlap in time count as one failure.
 		e := s.table.entries[endpoint.ID]

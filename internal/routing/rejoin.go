@@ -41,7 +41,7 @@ func (r *Router) IsCutOff() bool {
 
 // startRejoin follows the timeout of a query.
 func (r *Router) startRejoin() {
-	if !r.rejoin.isRunning {
+	if !r.rejoin.isRunning && !r.HasOverloadSigns() {
 		r.stepRejoin()
 	}
 }

@@ -114,7 +114,7 @@ func (r *Router) endSilence(server identity.Endpoint) {
 // sendHeld tries the newest query first, since the older ones led nowhere. Saturated
 // servers get the refusable ones singly.
 func (r *Router) sendHeld() {
-	if now := r.Uptime(); r.IsSilent() && now >= r.silence.probeTime {
+	if now := r.Uptime(); r.IsSilent() && now >= r.silence.probeTime && !r.HasOverloadSigns() {
 		r.silence.probeTime = r.getBackoffEnd(now)
 		r.probeOtherServer()
 	}

@@ -17,15 +17,23 @@ const (
 	// unbudgetedInterval is how often a call transmits that the budget cannot pay
 	// for. That keeps it cached at the server.
 	unbudgetedInterval = 1500 * time.Millisecond
+	// silencePollInterval bounds the time from the first response to the retransmissions that silence has postponed.
+	silencePollInterval = 100 * time.Millisecond
 )
 
 // retransmitBudget bounds the retransmissions after timeouts of all calls of a
 // client. The zero value is ready.
-type retransmitBudget struct{ budget flow.Budget }
+type retransmitBudget struct {
+	budget flow.Budget
+	// responseTime is that of the last response. silenceStart is the send time of the first call that has
+	// timed out since then, and silentRetransmitTime the earliest for the next retransmission, or 0.
+	responseTime, silenceStart, silentRetransmitTime time.Duration
+}
 
 // recordResponse earns, unless the response shows that a call was retransmitted although
 // nothing was lost. Under overload that is true of nearly all retransmissions.
 func (b *retransmitBudget) recordResponse(wasNeedless bool, now time.Duration) {
+	b.responseTime, b.silentRetransmitTime = now, 0
 	if b.configure(); !wasNeedless {
 		b.budget.Earn(1)
 	} else if b.budget.CanSpend(0, now) {
@@ -43,8 +51,25 @@ func (b *retransmitBudget) getPostponement(options *CallOptions, silence, now ti
 	switch b.configure(); {
 	case options.IsAbandoned != nil && options.IsAbandoned.Load():
 		return math.MaxInt64
-	case options.IsUrgent || silence >= unbudgetedInterval || b.budget.TrySpend(1, now):
+	case options.IsUrgent:
+		return 0
+	case !options.Authenticated && now < b.silentRetransmitTime:
+		return min(b.silentRetransmitTime-now, silencePollInterval)
+	case silence >= unbudgetedInterval || b.budget.TrySpend(1, now):
+		b.recordRetransmission(now-silence, now)
 		return 0
 	}
 	return unbudgetedInterval - silence
+}
+
+// recordRetransmission backs off all anonymous calls together if no server has responded since
+// sendTime. A queue or an outage explains that better than the loss of each packet does.
+func (b *retransmitBudget) recordRetransmission(sendTime, now time.Duration) {
+	if b.responseTime >= sendTime {
+		return
+	}
+	if b.silentRetransmitTime == 0 || sendTime > b.silentRetransmitTime {
+		b.silenceStart = sendTime
+	}
+	b.silentRetransmitTime = now + min(now-b.silenceStart, maxRetransmitTimeout)
 }

@@ -170,6 +170,8 @@ type Failure struct {
 	EntryIndexes []int
 	// Threshold is the server's, with a FailureBusy that refuses the request's priority.
 	Threshold flow.Threshold
+	// IsLasting means that such a server has refused most priorities for flow.OverloadDelay.
+	IsLasting bool
 	// StoredClaims may accompany EntryIndexes.
 	StoredClaims *StoredClaimList
 }
@@ -192,6 +194,7 @@ func (m *Failure) Code(c *codec.Codec) {
 	c.String(&m.Detail, maxFailureLength)
 	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Uint(c, &m.Threshold)
+	c.Flags(&m.IsLasting)
 	codec.Optional(c, &m.StoredClaims)
 }
 
