@@ -30,6 +30,7 @@ type batch struct {
 	leaseTime time.Duration
 	// replacementCount counts the runs of replaceLeases.
 	replacementCount int
+	claims           claimCache
 }
 
 // split returns the items and leases below serial, and the others. No lease may have both.
@@ -109,7 +110,7 @@ func (p *Provider) prepareWrite(version keyspace.Version, b batch, options write
 						runtime.Gosched()
 					}
 					if item, entry := b.items[index], &records[index].Entry; entry.Key == nil {
-						*entry = p.newEntry(version, item, record.NewClaim(network, p.Key, item.Serial, item.Multihash))
+						*entry = p.newEntry(version, item, b.claims.signClaim(network, p.Key, index, item))
 					}
 				}
 			}, finish)
@@ -195,6 +196,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Result), release func()) {
 	var placements [keyspace.MaxVersion + 1][]writer.Placement
 	var leases [keyspace.MaxVersion + 1]record.LeaseIndex
+	b.claims = make(claimCache, len(b.items))
 	a := &announcement{provider: p, release: release}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		setLeases := func(written []*record.Lease) { leases[version] = record.NewLeaseIndex(written) }
