@@ -49,7 +49,8 @@ type Reservations[Writer comparable] struct {
 	// counted, so callers that reserve without writing cannot keep others out.
 	unusedShare float64
 	// waiters ascends by startTime.
-	waiters []reservation[Writer]
+	waiters   []reservation[Writer]
+	queueRate queueRate
 }
 
 type reservation[Writer comparable] struct {
@@ -66,6 +67,7 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 	isRequest := func(w reservation[Writer]) bool { return w.writer == writer && w.id == id }
 	hasWaited := slices.ContainsFunc(r.waiters, isRequest)
 	r.waiters = slices.DeleteFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline < now || isRequest(w) })
+	isQueued := hasWaited || len(r.waiters) > 0
 	rank, olderLoad := 0, 0
 	for ; rank < len(r.waiters) && r.waiters[rank].startTime <= now-age; rank++ {
 		olderLoad += r.waiters[rank].load
@@ -77,10 +79,11 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 	}
 	if backlog+min(olderWork, targetBacklog) < 2*targetBacklog {
 		r.addGrant(reservation[Writer]{writer: writer, load: min(load, maxGrantLoad), deadline: now + GrantLifetime})
+		r.queueRate.addGrant(load, isQueued, now)
 		return 0
 	}
 	// Less than the expected wait, because a late return leaves the server idle.
-	retryDelay = min(max(backlog-targetBacklog+olderWork*3/4, minRetryDelay), maxRetryDelay)
+	retryDelay = min(max(backlog-targetBacklog+max(olderWork, r.queueRate.estimateWait(olderLoad))*3/4, minRetryDelay), maxRetryDelay)
 	r.waiters = slices.Insert(r.waiters, rank, reservation[Writer]{writer, id, load, now - age, now + retryDelay + GrantLifetime})
 	r.waiters = r.waiters[:min(len(r.waiters), maxListLength)]
 	return retryDelay

@@ -64,12 +64,15 @@ type ReserveReply struct {
 	Context Context
 	// RetryMilliseconds is 0 if the caller may send now, and otherwise when to ask again.
 	RetryMilliseconds uint16
+	// HoldMilliseconds is the part of the round trip that the request has spent in the server.
+	HoldMilliseconds uint32
 }
 
 // Code implements codec.Value.
 func (m *ReserveReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Uint(c, &m.RetryMilliseconds)
+	codec.Uint(c, &m.HoldMilliseconds)
 }
 
 // Receipt says what a durable write counts for.
@@ -93,6 +96,8 @@ type StoreReply struct {
 	ShortIndexes []int
 	// Pressure is nil while the server has room.
 	Pressure *Pressure
+	// HoldMilliseconds is as in ReserveReply.
+	HoldMilliseconds uint32
 }
 
 // Code implements codec.Value.
@@ -102,6 +107,7 @@ func (m *StoreReply) Code(c *codec.Codec) {
 	m.Withdrawals.Code(c)
 	codec.SliceFunc(c, &m.ShortIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Optional(c, &m.Pressure)
+	codec.Uint(c, &m.HoldMilliseconds)
 }
 
 // Pressure says that writes queue at a server.

@@ -19,6 +19,9 @@ const (
 	intentOverhead = 24
 	// intentSlack is the replicas beyond its quorum that an intent asks at first, unless it is urgent.
 	intentSlack = 2
+	// spareDelayDivisor gives the time without a reply after which it asks the others, as a part of the request timeout.
+	// That exceeds a handshake and a request to any server, which the round trips to the peer's near contacts do not predict.
+	spareDelayDivisor = 3
 	// maxTimeoutFactor is for an intent that is not urgent, or has failed twice. A quorum needs all
 	// its replies in one attempt, so a timeout under load would discard the others' work.
 	maxTimeoutFactor = 3
@@ -118,9 +121,24 @@ func (p *intentPage) start(done func()) {
 }
 
 func (p *intentPage) sendSpares() {
-	spares := p.spares
+	var needed []intentShare
+	for _, share := range p.spares {
+		if slices.ContainsFunc(share.cells, func(c *intentCell) bool { return !c.tally.IsConfirmed() }) {
+			needed = append(needed, share)
+		}
+	}
 	p.spares = nil
-	p.sendShares(spares)
+	if p.sendShares(needed); p.runningCount == 0 {
+		p.finish()
+	}
+}
+
+// scheduleSpares follows the last request, and each later reply. While replies keep
+// arriving, the others are distant or busy, and the spares would be no faster.
+func (p *intentPage) scheduleSpares() {
+	if p.spareTimer.Stop(); p.unbuiltCount == 0 && len(p.spares) > 0 {
+		p.spareTimer.Schedule(p.router.Network.RequestTimeout / spareDelayDivisor)
+	}
 }
 
 func (p *intentPage) sendShares(shares []intentShare) {
@@ -158,9 +176,8 @@ func (p *intentPage) send(share intentShare) {
 	var sendTime time.Duration
 	r.newMessage = func(context wire.Context) wire.Message {
 		if sendTime == 0 {
-			if p.unbuiltCount--; p.unbuiltCount == 0 && len(p.spares) > 0 {
-				p.spareTimer.Schedule(overdueMargin + 2*p.router.GetHedgeDelay())
-			}
+			p.unbuiltCount--
+			p.scheduleSpares()
 		}
 		sendTime = p.router.Uptime()
 		p.firstSendTime = cmp.Or(p.firstSendTime, sendTime)
@@ -173,6 +190,7 @@ func (p *intentPage) send(share intentShare) {
 			e.receipt = wire.Receipt{}
 		} else {
 			in.recordReply(share.server, e.intentReply)
+			p.scheduleSpares()
 		}
 		if !p.isConfirmed {
 			p.addReceipt(share.cells, e.receipt, sendTime-p.firstSendTime)

@@ -132,7 +132,7 @@ func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, siz
 	host.Call(s.router, server, &request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
 		if err == nil {
 			s.router.Directory.Absorb(&reply.Context)
-			s.throttle.addSample(server, sendTime, size)
+			s.throttle.addSample(server, sendTime, reply.HoldMilliseconds, size)
 		}
 		done(reply, err)
 	})
@@ -193,7 +193,11 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	if s.needsPolicyCheck(r) {
 		timeout = min(timeout, s.router.Policy.GetDisclosureTimeout())
 	}
+	sendTime := s.router.Uptime()
 	s.router.Call(r.server, request, host.CallOptions{Timeout: timeout}, func(reply wire.Message, err error) {
+		if stored, isStored := reply.(*wire.StoreReply); isStored && r.size > MaxUnthrottledSize {
+			s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
+		}
 		release()
 		s.finish(r, reply, err)
 	})

@@ -42,9 +42,10 @@ const (
 // Throttle fits a provider's large requests to the links on their way. Its window
 // shrinks while round trips show a queue or many packets are lost, and grows otherwise.
 type Throttle struct {
-	router *routing.Router
-	meter  queueMeter
-	loss   lossMeter
+	router   *routing.Router
+	meter    queueMeter
+	loss     lossMeter
+	capacity capacityMeter
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -84,6 +85,11 @@ func (t *Throttle) setLimit(limit int) {
 
 // GetStoreSize returns the size at which a Store is full.
 func (t *Throttle) GetStoreSize() int {
+	return max(t.getWindowShare(), min(t.capacity.getSize(), contendedStoreSize))
+}
+
+// getWindowShare returns the size of a request on a link whose rate the window has found.
+func (t *Throttle) getWindowShare() int {
 	return min(max(t.limit/requestsPerWindow, minStoreSize), MaxStoreSize)
 }
 
@@ -183,14 +189,26 @@ func (t *Throttle) takeProbedSize(size int) (probedSize int) {
 }
 
 // addSample takes the reply to a probe that stands for size bytes, or with 0 that to a request for admission.
-func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, size int) {
+func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, holdMilliseconds uint32, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
-	lateness := t.meter.measureLateness(server, t.router.Uptime()-sendTime, t.GetStoreSize() == minStoreSize)
+	lateness := t.meter.measureLateness(server, t.getLinkRoundTrip(sendTime, holdMilliseconds), t.getWindowShare() == minStoreSize)
 	if size > 0 {
 		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {
 		t.adjustLimit(lateness, minStoreSize)
 	}
+}
+
+// addDelivery takes the reply to a Store of size bytes.
+func (t *Throttle) addDelivery(server identity.Endpoint, sendTime time.Duration, holdMilliseconds uint32, size int) {
+	if delay := t.getLinkRoundTrip(sendTime, holdMilliseconds) - t.meter.baselines[server]; delay >= 0 { // or the baseline has a queue
+		t.capacity.addDelivery(size, delay, t.router.Uptime())
+	}
+}
+
+// getLinkRoundTrip leaves out the time in the server, whose admission limits its own queue.
+func (t *Throttle) getLinkRoundTrip(sendTime time.Duration, holdMilliseconds uint32) time.Duration {
+	return max(t.router.Uptime()-sendTime-time.Duration(holdMilliseconds)*time.Millisecond, time.Microsecond)
 }
 
 func (t *Throttle) adjustLimit(lateness, size int) {

@@ -51,7 +51,7 @@ func (h *WriteHandler) findEarliestRecord(position keyspace.Position, provider i
 
 // Reserve admits a provider's Stores. Other requests need no admission.
 func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.ReserveReply {
-	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.Version, nil, &request.Context)}
+	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.Version, nil, &request.Context), HoldMilliseconds: uint32(caller.QueueDelay.Milliseconds())}
 	if request.EntryCount > 0 {
 		load, age := requestLoad+int(request.EntryCount), time.Duration(request.AgeMilliseconds)*time.Millisecond
 		reply.RetryMilliseconds = uint16(h.Reservations.Reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
@@ -63,9 +63,11 @@ func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.
 // of them. Of a member's request it keeps the valid ones, even if it refuses the others.
 func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
 	finishWrite := h.Reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
+	arrivalTime := h.Router.Uptime() - caller.QueueDelay
 	send := func(message wire.Message) {
 		finishWrite(h.Router.Uptime())
 		if stored, isStored := message.(*wire.StoreReply); isStored {
+			stored.HoldMilliseconds = uint32((h.Router.Uptime() - arrivalTime).Milliseconds())
 			if pressure := h.Reservations.GetPressure(h.Router.Uptime()); pressure != flow.PressureNone {
 				stored.Pressure = &wire.Pressure{IsFull: pressure == flow.PressureFull, Pause: h.Budget.GetPause()}
 			}
