@@ -82,8 +82,8 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 		r.queueRate.addGrant(load, isQueued, now)
 		return 0
 	}
-	// Less than the expected wait, because a late return leaves the server idle.
-	retryDelay = min(max(backlog-targetBacklog+max(olderWork, r.queueRate.estimateWait(olderLoad))*3/4, minRetryDelay), maxRetryDelay)
+	// Less than the expected wait, because a late return leaves the server idle, which would lengthen the next estimate of queueRate.
+	retryDelay = min(max(backlog-targetBacklog+max(olderWork*3/4, r.queueRate.estimateWait(olderLoad)/2), minRetryDelay), maxRetryDelay)
 	r.waiters = slices.Insert(r.waiters, rank, reservation[Writer]{writer, id, load, now - age, now + retryDelay + GrantLifetime})
 	r.waiters = r.waiters[:min(len(r.waiters), maxListLength)]
 	return retryDelay

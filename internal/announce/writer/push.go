@@ -124,6 +124,7 @@ func (t *transfer) sendNext() {
 
 // applyPressure takes nil from a server that has room.
 func (t *transfer) applyPressure(pressure *wire.Pressure) {
+	t.attempt.throttle.busy.addReply(pressure != nil, t.attempt.router.Uptime())
 	t.isContended, t.isAdmitted = pressure != nil, pressure == nil || !pressure.IsFull
 	switch {
 	case !t.isAdmitted:

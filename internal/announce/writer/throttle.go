@@ -46,6 +46,7 @@ type Throttle struct {
 	meter    queueMeter
 	loss     lossMeter
 	capacity capacityMeter
+	busy     busyMeter
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -231,6 +232,7 @@ func (t *Throttle) adjustLimit(lateness, size int) {
 
 func (t *Throttle) halveLimit() {
 	t.score, t.hasMetQueue = 0, true
+	t.capacity.recordLoss(t.router.Uptime())
 	t.setLimit(t.limit / 2)
 }
 

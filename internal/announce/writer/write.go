@@ -76,7 +76,7 @@ type Write struct {
 	TransferDeadline time.Duration
 	// HasFullKey marks the indexes of the records that holders have under the serial of a stored claim.
 	HasFullKey map[int]bool
-	// IsBestEffort allows retries only until the peer has reached the network.
+	// IsBestEffort allows retries only until the peer has reached the network, and lets the write yield to required ones.
 	IsBestEffort bool
 	// IsEnabled ends the write as soon as it returns false.
 	IsEnabled func() bool
@@ -148,7 +148,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 	regions := flow.NewPipeline(RegionConcurrency)
 	var startRegion func()
 	startRegion = func() {
-		if len(indexes) == 0 {
+		if len(indexes) == 0 || w.shouldYield() {
 			regions.Close(done)
 			return
 		}
@@ -170,6 +170,12 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 		})
 	}
 	startRegion()
+}
+
+// shouldYield reports whether the write leaves its remaining regions to the provider's next lap, which
+// is paced. It omits whole regions, since repair would complete a partial write at a higher cost.
+func (w *Write) shouldYield() bool {
+	return w.IsBestEffort && !w.IsRenewal && len(w.Records) > MaxUrgentCount && w.Throttle.busy.isOverloaded(w.Router.Uptime())
 }
 
 // resolve finds the servers of position. A write to the base keyspace checks the
