@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/heap"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -66,6 +67,7 @@ func (s *Service) SetUp(setup Setup, _ *None) error {
 	if setup.IsCoordinator {
 		heap.Relax()
 	} else {
+		workqueue.RelaxMonitor()
 		heap.LimitShared(context.Background(), s.countPeers)
 	}
 	return nil

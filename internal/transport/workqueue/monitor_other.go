@@ -1,0 +1,6 @@
+//go:build !linux
+
+package workqueue
+
+// RelaxMonitor has an effect only on Linux.
+func RelaxMonitor() {}
