@@ -3,7 +3,6 @@ package keyfilter
 import (
 	"encoding/binary"
 	"iter"
-	"math"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -21,7 +20,8 @@ const (
 // Scanner is the read side of a Table.
 type Scanner interface {
 	Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool)
-	ComputePart(bounds Range, cutoff int64, salt uint64) Part
+	ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols))
+	Get(fingerprint Fingerprint) Entry
 }
 
 // Range is the fingerprints from First to Last, inclusive.
@@ -32,7 +32,7 @@ func NewRange(prefix keyspace.Prefix) Range {
 	return Range{NewFingerprint(prefix.First()), NewFingerprint(prefix.Last())}
 }
 
-// Part is the digest of the entries in a range. It counts each deadline, and each later expiry, that is after the cutoff.
+// Part is the digest of the entries in a range: the count and the sum of their Symbols.
 type Part struct {
 	Range
 	Count int
@@ -52,41 +52,6 @@ func (p *Part) Code(c *codec.Codec) {
 	} else if c.IsDecoding() {
 		p.Last, p.Hash = p.First+width, binary.BigEndian.Uint64(hash[:])
 	}
-}
-
-// add includes entry as Table.ComputePart does.
-func (p *Part) add(entry Entry, cutoff int64, salt uint64) {
-	if entry.Deadline > max(cutoff, 0) {
-		p.addWords([]uint64{newWord(entry.Fingerprint, roundToSeconds(entry.Deadline))}, 0, newShardSalt(salt, getShardKey(entry.Fingerprint), false))
-	}
-	if entry.Expiry > max(entry.Deadline, cutoff) {
-		p.addWords([]uint64{newWord(entry.Fingerprint, roundToSeconds(entry.Expiry))}, 0, newShardSalt(salt, getShardKey(entry.Fingerprint), true))
-	}
-}
-
-// addWords includes those of a timeMap's words whose time is after cutoffSeconds.
-func (p *Part) addWords(words []uint64, cutoffSeconds uint32, shardSalt uint64) {
-	var count, hash uint64
-	for _, word := range words {
-		isLive := (uint64(cutoffSeconds) - word&math.MaxUint32) >> 63 // a branch would often be mispredicted
-		count, hash = count+isLive, hash+mix(word^shardSalt)&-isLive
-	}
-	p.Count, p.Hash = p.Count+int(count), p.Hash+hash
-}
-
-func newShardSalt(salt uint64, shardKey uint16, isIntent bool) uint64 {
-	number := uint64(shardKey) << 1
-	if isIntent {
-		number++
-	}
-	return mix(mix(salt) + number)
-}
-
-// mix is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
 }
 
 // Selection is the entries of a filter that two servers compare.
@@ -140,8 +105,13 @@ func (s *Selection) scan(bounds Range, visit func(Entry) bool) {
 func (s *Selection) ComputePart(bounds Range) Part {
 	part := Part{Range: bounds}
 	for selected := range s.scanRanges(bounds) {
-		added := s.Filter.ComputePart(selected, s.Cutoff, s.Salt)
-		part.Count, part.Hash = part.Count+added.Count, part.Hash+added.Hash
+		s.Filter.ScanSymbols(selected, s.Cutoff, s.Salt, func(symbols *Symbols) {
+			var sum uint64
+			for _, symbol := range symbols.Values {
+				sum += symbol
+			}
+			part.Count, part.Hash = part.Count+len(symbols.Values), part.Hash+sum
+		})
 	}
 	return part
 }
@@ -155,14 +125,13 @@ func (s *Selection) AppendSplit(parts []Part, whole Part) []Part {
 		return append(parts, s.ComputePart(Range{whole.First + (splitCount-1)*step, whole.Last}))
 	}
 	maxCount := max((whole.Count+splitCount-1)/splitCount, MaxUnsplitCount/2)
-	part, maxLength := Part{Range: whole.Range}, len(parts)+splitCount
+	first, count, maxLength := whole.First, 0, len(parts)+splitCount
 	s.scan(whole.Range, func(entry Entry) bool {
-		if part.Count >= maxCount && len(parts)+1 < maxLength {
-			part.Last = entry.Fingerprint - 1
-			parts, part = append(parts, part), Part{Range: Range{entry.Fingerprint, whole.Last}}
+		if count == maxCount {
+			parts, first, count = append(parts, s.ComputePart(Range{first, entry.Fingerprint - 1})), entry.Fingerprint, 0
 		}
-		part.add(entry, s.Cutoff, s.Salt)
-		return true
+		count++
+		return len(parts)+1 < maxLength
 	})
-	return append(parts, part)
+	return append(parts, s.ComputePart(Range{first, whole.Last}))
 }

@@ -63,8 +63,8 @@ type raisingFilter struct {
 	entry Entry
 }
 
-func (f *raisingFilter) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool) {
-	f.Table.Scan(first, last, cutoff, visit)
+func (f *raisingFilter) ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols)) {
+	f.Table.ScanSymbols(bounds, cutoff, salt, visit)
 	f.entry.Expiry += 1000
 	f.Add(f.entry)
 }
@@ -79,14 +79,18 @@ func TestComparisonSendsAnEntryThatIsRaisedMeanwhile(t *testing.T) {
 	}
 }
 
-// A small range is split by a walk over its entries, and a large one by digests of the words.
+// A small range is split by a walk over its entries, and a large one by its width.
 func TestSplitPartsHaveTheDigestsOfTheirRanges(t *testing.T) {
 	for _, count := range []int{300, 40_000} {
 		random, table := rand.New(rand.NewPCG(3, 3)), &Table{}
 		fillTables(random, count, table)
 		selection := Selection{table, keyspace.FullSet().Subtract(keyspace.Prefix{}.Child(1).Child(0).Set()), 30_500, 7}
 		whole, walked, sum := selection.ComputePart(Range{5, MaxFingerprint}), Part{Range: Range{5, MaxFingerprint}}, Part{Range: Range{5, 4}}
-		selection.scan(whole.Range, func(entry Entry) bool { walked.add(entry, selection.Cutoff, selection.Salt); return true })
+		selection.scan(whole.Range, func(entry Entry) bool {
+			single := selection.ComputePart(Range{entry.Fingerprint, entry.Fingerprint})
+			walked.Count, walked.Hash = walked.Count+single.Count, walked.Hash+single.Hash
+			return true
+		})
 		for _, part := range selection.AppendSplit(nil, whole) {
 			if expected := selection.ComputePart(Range{sum.Last + 1, part.Last}); part != expected {
 				t.Fatalf("a split of %d entries has the part %+v, expected %+v", count, part, expected)

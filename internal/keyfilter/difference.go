@@ -1,6 +1,8 @@
 package keyfilter
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/sketch"
 )
@@ -10,6 +12,11 @@ const (
 	MaxSketchedCount = 1 << 17
 	// entriesPerDifference is the sent entries that cost as much as one difference in a sketch.
 	entriesPerDifference = 5
+	// maxResentCount is the entries of a range up to which the server sends them all if the caller lacks a fifth.
+	// A larger range is split first, unless the caller has under 1/minSplitShare: what it lacks is often contiguous.
+	maxResentCount, minSplitShare = 1 << 14, 8
+	// minPreallocatedCount is the entries from which a reply is likely to fill its page.
+	minPreallocatedCount = 2048
 )
 
 // Probe describes the caller's entries in one range. A digest shows whether they differ, and a sketch how.
@@ -25,28 +32,26 @@ func (p *Probe) Code(c *codec.Codec) {
 	codec.Optional(c, &p.Sketch)
 }
 
-// listSymbols returns a symbol for each entry in bounds, in ascending order of fingerprint.
-func (s *Selection) listSymbols(bounds Range, expectedCount int) []uint64 {
-	symbols, hasher := make([]uint64, 0, expectedCount), sketch.NewHasher(s.Salt)
-	s.scan(bounds, func(entry Entry) bool {
-		symbols = append(symbols, s.computeSymbol(&hasher, entry))
-		return true
-	})
-	return symbols
-}
-
-// computeSymbol ignores a deadline that a Part ignores.
-func (s *Selection) computeSymbol(hasher *sketch.Hasher, entry Entry) uint64 {
-	if entry.Deadline <= s.Cutoff {
-		entry.Deadline = 0
+// listSymbols returns those of bounds, which the caller must put back into symbolsPool.
+func (s *Selection) listSymbols(bounds Range) *Symbols {
+	all := acquireSymbols()
+	for selected := range s.scanRanges(bounds) {
+		s.Filter.ScanSymbols(selected, s.Cutoff, s.Salt, func(symbols *Symbols) {
+			all.Values, all.Fingerprints = append(all.Values, symbols.Values...), append(all.Fingerprints, symbols.Fingerprints...)
+		})
 	}
-	return hasher.Hash(uint64(entry.Fingerprint), uint64(roundToSeconds(entry.Expiry))<<32|uint64(roundToSeconds(entry.Deadline)))
+	return all
 }
 
 // NewSketchProbe returns a probe with a sketch of about cellCount cells.
 func (s *Selection) NewSketchProbe(bounds Range, cellCount int) Probe {
-	part := s.ComputePart(bounds)
-	return Probe{part, sketch.New(s.listSymbols(bounds, part.Count), cellCount)}
+	symbols := s.listSymbols(bounds)
+	defer symbolsPool.Put(symbols)
+	part := Part{Range: bounds, Count: len(symbols.Values)}
+	for _, symbol := range symbols.Values {
+		part.Hash += symbol
+	}
+	return Probe{part, sketch.New(symbols.Values, cellCount)}
 }
 
 // OpenProbe is a probe that differs, but does not show how.
@@ -73,20 +78,17 @@ type Difference struct {
 
 // Compare returns the difference from probes, with at most maxCount entries, which must be positive.
 func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference) {
-	for index, probe := range probes {
-		isNeeded, differenceCount := s.judgeProbe(probe)
-		if isNeeded == nil {
-			if differenceCount > 0 {
-				difference.Open = append(difference.Open, OpenProbe{index, differenceCount})
-			}
-			continue
+	add := func(entry Entry) bool {
+		if len(difference.Entries) == minPreallocatedCount { // append would copy a full page five times
+			difference.Entries = slices.Grow(difference.Entries, maxCount-minPreallocatedCount)
 		}
-		s.scan(probe.Range, func(entry Entry) bool {
-			if isNeeded(entry) {
-				difference.Entries, difference.Last = append(difference.Entries, entry), entry.Fingerprint
-			}
-			return len(difference.Entries) < maxCount
-		})
+		difference.Entries, difference.Last = append(difference.Entries, entry), entry.Fingerprint
+		return len(difference.Entries) < maxCount
+	}
+	for index, probe := range probes {
+		if differenceCount := s.visitNeeded(probe, add); differenceCount > 0 {
+			difference.Open = append(difference.Open, OpenProbe{index, differenceCount})
+		}
 		if len(difference.Entries) == maxCount {
 			return difference
 		}
@@ -95,34 +97,50 @@ func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference
 	return difference
 }
 
-// judgeProbe returns which entries to send. Otherwise it returns the number of differences, or 0 if the caller lacks nothing.
-func (s *Selection) judgeProbe(probe Probe) (isNeeded func(Entry) bool, differenceCount int) {
-	selectAll := func(Entry) bool { return true }
+// visitNeeded visits, in ascending order, at least the entries that the caller of probe lacks, until visit
+// returns false. If a further probe would find those at less cost, it returns the number of differences instead.
+func (s *Selection) visitNeeded(probe Probe, visit func(Entry) bool) (differenceCount int) {
 	if probe.Count == 0 {
-		return selectAll, 0
+		s.scan(probe.Range, visit)
+		return 0
 	}
 	own := s.ComputePart(probe.Range)
 	switch differenceCount = max(own.Count-probe.Count, probe.Count-own.Count, 1); {
 	case own == probe.Part || own.Count == 0:
-		return nil, 0
-	case probe.Count <= MaxUnsplitCount || own.Count-probe.Count > own.Count/entriesPerDifference:
-		return selectAll, 0
+		return 0
+	case probe.Count <= max(MaxUnsplitCount, own.Count/minSplitShare) || own.Count <= maxResentCount && own.Count-probe.Count > own.Count/entriesPerDifference:
+		s.scan(probe.Range, visit)
+		return 0
 	case probe.Sketch == nil || own.Count > 2*MaxSketchedCount:
-		return nil, differenceCount
+		return differenceCount
 	}
-	symbols := s.listSymbols(probe.Range, own.Count)
-	difference, estimatedCount := probe.Sketch.Subtract(symbols)
-	switch {
+	symbols := s.listSymbols(probe.Range)
+	defer symbolsPool.Put(symbols)
+	switch difference, estimatedCount := probe.Sketch.Subtract(symbols.Values); {
 	case difference == nil && estimatedCount > own.Count/entriesPerDifference:
-		return selectAll, 0
+		s.scan(probe.Range, visit)
 	case difference == nil:
-		return nil, max(differenceCount, estimatedCount)
-	case len(difference.LocalOnly) == 0:
-		return nil, 0
+		return max(differenceCount, estimatedCount)
+	default:
+		// A write may raise a needed entry meanwhile, so it is found by its fingerprint and not by another scan.
+		for _, fingerprint := range symbols.listFingerprints(difference.LocalOnly) {
+			if entry := s.Filter.Get(fingerprint); entry.Expiry > s.Cutoff && !visit(entry) {
+				break
+			}
+		}
 	}
-	// The test is for the symbols that the caller has, since a write may raise a needed entry before it is sent.
-	var shared sketch.Set
-	shared.AddAll(sketch.SubtractList(symbols, difference.LocalOnly))
-	hasher := sketch.NewHasher(s.Salt)
-	return func(entry Entry) bool { return !shared.Contains(s.computeSymbol(&hasher, entry)) }, 0
+	return 0
+}
+
+// listFingerprints returns the distinct fingerprints of the selected values, in ascending order.
+func (s *Symbols) listFingerprints(selected []uint64) (fingerprints []Fingerprint) {
+	var set sketch.Set
+	set.AddAll(selected)
+	for i := 0; i < len(s.Values) && len(fingerprints) < len(selected); i++ {
+		if set.Contains(s.Values[i]) {
+			fingerprints = append(fingerprints, s.Fingerprints[i])
+		}
+	}
+	slices.Sort(fingerprints)
+	return slices.Compact(fingerprints)
 }

@@ -83,53 +83,39 @@ func (entries Entries) Sort() {
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Fingerprint, b.Fingerprint) })
 }
 
-// deadlineKind is the two lowest bits of an entry's encoded time.
-type deadlineKind uint64
+// lagDeadlineAbsent is the lag of an encoded entry without a deadline. The lag is 0
+// if the deadline is the expiry, and otherwise 1 more than the seconds between them.
+const lagDeadlineAbsent = 1
 
-const (
-	deadlineAtExpiry deadlineKind = iota
-	deadlineAbsent
-	// deadlineEarlier is followed by the seconds from the deadline to the expiry.
-	deadlineEarlier
-	deadlineKindBitCount = 2
-)
-
-// Code implements codec.Value. Each fingerprint and expiry is relative to the previous one.
+// Code implements codec.Value. A group of entries has three columns: the distance of each fingerprint from the previous one, the expiry and the lag.
 func (entries *Entries) Code(c *codec.Codec) {
-	var previous Entry
-	codec.SliceFunc(c, (*[]Entry)(entries), MaxEntryCount, func(entry *Entry) {
-		if previous = codeEntry(c, entry.Merge(Entry{}), previous); c.IsDecoding() {
-			*entry = previous
+	var previous Fingerprint
+	codec.Groups(c, (*[]Entry)(entries), MaxEntryCount, func(group []Entry) {
+		var distances, expiries, lags [codec.MaxColumnLength]uint64
+		for i := 0; c.IsEncoding() && i < len(group); i++ {
+			deadline := uint64(roundToSeconds(group[i].Deadline))
+			distances[i], expiries[i] = uint64((group[i].Fingerprint-previous)&MaxFingerprint), max(uint64(roundToSeconds(group[i].Expiry)), deadline)
+			if previous = group[i].Fingerprint; deadline == 0 {
+				lags[i] = lagDeadlineAbsent
+			} else if deadline < expiries[i] {
+				lags[i] = expiries[i] - deadline + 1
+			}
+		}
+		codec.Uint(c, &distances[0]) // the first of all is far larger than the others
+		if len(group) > 1 {
+			codec.Column(c, distances[1:len(group)])
+		}
+		codec.Column(c, expiries[:len(group)])
+		codec.Column(c, lags[:len(group)])
+		for i := 0; c.IsDecoding() && i < len(group); i++ {
+			if distances[i] > uint64(MaxFingerprint) || expiries[i] > math.MaxUint32 || lags[i] > expiries[i]+1 {
+				c.Fail("invalid filter entry: distance %#x, expiry %d, lag %d", distances[i], expiries[i], lags[i])
+			}
+			previous = (previous + Fingerprint(distances[i])) & MaxFingerprint
+			group[i] = Entry{Fingerprint: previous, Expiry: convertSeconds(uint32(expiries[i]))}
+			if lags[i] != lagDeadlineAbsent {
+				group[i].Deadline = convertSeconds(uint32(expiries[i] + 1 - max(lags[i], 1)))
+			}
 		}
 	})
-}
-
-// codeEntry takes rounded entries, and returns the encoded or decoded one.
-func codeEntry(c *codec.Codec, entry, previous Entry) Entry {
-	expiry, deadline, previousExpiry := roundToSeconds(entry.Expiry), roundToSeconds(entry.Deadline), roundToSeconds(previous.Expiry)
-	kind := deadlineEarlier
-	switch deadline {
-	case expiry:
-		kind = deadlineAtExpiry
-	case 0:
-		kind = deadlineAbsent
-	}
-	distance, difference, lag := (entry.Fingerprint-previous.Fingerprint)&MaxFingerprint, int32(expiry-previousExpiry), expiry-deadline
-	word := uint64(uint32(difference<<1^difference>>31))<<deadlineKindBitCount | uint64(kind)
-	codec.Uint(c, &distance)
-	codec.Uint(c, &word)
-	zigzag := uint32(word >> deadlineKindBitCount)
-	expiry = previousExpiry + (zigzag>>1 ^ -(zigzag & 1))
-	switch kind = deadlineKind(word % (1 << deadlineKindBitCount)); kind {
-	case deadlineAtExpiry:
-		lag = 0
-	case deadlineAbsent:
-		lag = expiry
-	default:
-		codec.Uint(c, &lag)
-	}
-	if distance > MaxFingerprint || word>>deadlineKindBitCount > math.MaxUint32 || kind > deadlineEarlier || lag > expiry {
-		c.Fail("invalid filter entry: distance %#x, time word %#x, deadline lag %d", distance, word, lag)
-	}
-	return Entry{(previous.Fingerprint + distance) & MaxFingerprint, convertSeconds(expiry), convertSeconds(expiry - lag)}
 }

@@ -2,13 +2,16 @@ package keyfilter
 
 import (
 	"math"
+	"slices"
 	"sync"
+
+	"github.com/wayfern/wayfern/internal/sketch"
 )
 
 // batchSize is the entries that a long operation handles under one lock.
 const batchSize = 1024
 
-// Table is a filter in memory, at 8 bytes an entry. The zero value is empty. It is safe for
+// Table is a filter in memory, at 5 to 6 bytes an entry. The zero value is empty. It is safe for
 // concurrent use, and no method holds its lock for longer than batchSize entries take to copy.
 type Table struct {
 	mutex     sync.RWMutex
@@ -51,75 +54,145 @@ func (t *Table) RaiseFullUntil(expiry int64) {
 	t.fullUntil = max(t.fullUntil, expiry)
 }
 
-// Add merges entry into the table.
-func (t *Table) Add(entry Entry) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	deadline := t.deadlines.raise(entry.Fingerprint, roundToSeconds(entry.Deadline))
-	if expiry := roundToSeconds(entry.Expiry); expiry > deadline {
-		t.intents.raise(entry.Fingerprint, expiry)
-	} else {
-		t.intents.removeThrough(entry.Fingerprint, deadline)
+// batch is the items of both maps in one range, each in ascending order.
+type batch struct{ deadlines, intents []item }
+
+var batchPool = sync.Pool{New: func() any { return &batch{} }}
+
+func acquireBatch() *batch {
+	b, _ := batchPool.Get().(*batch)
+	return b
+}
+
+// Add merges entries into the table. It is fastest if they ascend.
+func (t *Table) Add(entries ...Entry) {
+	b := acquireBatch()
+	defer batchPool.Put(b)
+	for chunk := range slices.Chunk(entries, batchSize) {
+		t.addBatch(b, chunk)
 	}
 }
 
-// Remove deletes the entry of fingerprint if it expires at or before cutoff, and reports whether it did.
-func (t *Table) Remove(fingerprint Fingerprint, cutoff int64) bool {
+func (t *Table) addBatch(b *batch, entries []Entry) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	expiry := max(t.intents.get(fingerprint), t.deadlines.get(fingerprint))
-	if expiry == 0 || convertSeconds(expiry) > cutoff {
-		return false
-	}
-	t.intents.removeThrough(fingerprint, expiry)
-	t.deadlines.removeThrough(fingerprint, expiry)
-	return true
-}
-
-// Scan visits, in ascending order, the entries from first to last that expire after cutoff, until
-// visit returns false. It sees every entry that was added before it began. visit may call the table.
-func (t *Table) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool) {
-	var initial [32]Entry // enough for a read
-	for batch := initial[:0]; first <= last; first = batch[len(batch)-1].Fingerprint + 1 {
-		batch = t.appendBatch(batch[:0], first, last)
-		for _, entry := range batch {
-			if entry.Expiry > cutoff && !visit(entry) {
-				return
-			}
+	b.deadlines, b.intents = b.deadlines[:0], b.intents[:0]
+	for _, entry := range entries {
+		if deadline := roundToSeconds(entry.Deadline); deadline > 0 {
+			b.deadlines = append(b.deadlines, item{entry.Fingerprint, deadline})
+			t.intents.removeThrough(entry.Fingerprint, deadline)
 		}
-		if len(batch) < batchSize {
+	}
+	t.deadlines.raise(b.deadlines)
+	for _, entry := range entries {
+		if expiry := roundToSeconds(entry.Expiry); entry.Expiry > entry.Deadline && expiry > t.deadlines.get(entry.Fingerprint) {
+			b.intents = append(b.intents, item{entry.Fingerprint, expiry})
+		}
+	}
+	t.intents.raise(b.intents)
+}
+
+// convertCutoff returns the latest time in seconds that is not after cutoff.
+func convertCutoff(cutoff int64) uint32 {
+	return uint32(min(max(cutoff, 0)/millisecondsPerSecond, math.MaxUint32))
+}
+
+// takeBatchRange removes from bounds, and returns, a range with at most batchSize items of each map. The caller has the lock.
+// One lock must cover a range in both maps, since a deadline replaces an intent.
+func (t *Table) takeBatchRange(bounds *Range) Range {
+	taken := Range{bounds.First, min(t.deadlines.findBatchEnd(*bounds), t.intents.findBatchEnd(*bounds))}
+	bounds.First = taken.Last + 1
+	return taken
+}
+
+// RemoveExpired deletes the entries that expire at or before cutoff, and reports whether there were any.
+func (t *Table) RemoveExpired(cutoff int64) (hasRemoved bool) {
+	cutoffSeconds := convertCutoff(cutoff)
+	for bounds := (Range{0, MaxFingerprint}); bounds.First <= bounds.Last; {
+		t.mutex.Lock()
+		taken, count := t.takeBatchRange(&bounds), t.intents.count+t.deadlines.count
+		t.intents.removeFunc(taken, func(intent item) bool { return intent.seconds <= cutoffSeconds })
+		t.deadlines.removeFunc(taken, func(deadline item) bool {
+			return deadline.seconds <= cutoffSeconds && t.intents.get(deadline.fingerprint) == 0
+		})
+		hasRemoved = hasRemoved || t.intents.count+t.deadlines.count < count
+		t.mutex.Unlock()
+	}
+	return hasRemoved
+}
+
+// scanBatches visits the items in bounds, without the lock, until visit returns false.
+func (t *Table) scanBatches(bounds Range, visit func(*batch) bool) {
+	b := acquireBatch()
+	defer batchPool.Put(b)
+	for bounds.Last = min(bounds.Last, MaxFingerprint); bounds.First <= bounds.Last; {
+		t.mutex.RLock()
+		taken := t.takeBatchRange(&bounds)
+		b.deadlines, b.intents = t.deadlines.appendItems(b.deadlines[:0], taken), t.intents.appendItems(b.intents[:0], taken)
+		if t.mutex.RUnlock(); !visit(b) {
 			return
 		}
 	}
 }
 
-// appendBatch appends the entries from first to last until batch has batchSize.
-func (t *Table) appendBatch(batch []Entry, first, last Fingerprint) []Entry {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	deadlines, intents := t.deadlines.seek(first), t.intents.seek(first)
-	for len(batch) < batchSize {
-		fingerprint := min(deadlines.fingerprint, intents.fingerprint)
-		if fingerprint > min(last, MaxFingerprint) {
-			break
+// Scan visits, in ascending order, the entries from first to last that expire after cutoff, until
+// visit returns false. It sees every entry that was added before it began. visit may call the table.
+func (t *Table) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool) {
+	t.scanBatches(Range{first, last}, func(b *batch) bool {
+		for deadlines, intents := b.deadlines, b.intents; len(deadlines)+len(intents) > 0; {
+			var deadline, intent item
+			hasDeadline := len(intents) == 0 || len(deadlines) > 0 && deadlines[0].fingerprint <= intents[0].fingerprint
+			if hasDeadline {
+				deadline, deadlines = deadlines[0], deadlines[1:]
+			}
+			if !hasDeadline || len(intents) > 0 && intents[0].fingerprint == deadline.fingerprint {
+				intent, intents = intents[0], intents[1:]
+			}
+			if entry := newEntry(deadline.fingerprint|intent.fingerprint, intent.seconds, deadline.seconds); entry.Expiry > cutoff && !visit(entry) {
+				return false
+			}
 		}
-		batch = append(batch, newEntry(fingerprint, intents.take(fingerprint), deadlines.take(fingerprint)))
-	}
-	return batch
+		return true
+	})
 }
 
-// ComputePart returns the digest of the entries in bounds, at about a nanosecond each. It
-// includes the times of every entry that was added before it began, or later ones.
-func (t *Table) ComputePart(bounds Range, cutoff int64, salt uint64) Part {
-	part, cutoffSeconds := Part{Range: bounds}, uint32(min(max(cutoff, 0)/millisecondsPerSecond, math.MaxUint32))
-	for first, last := bounds.First, min(bounds.Last, MaxFingerprint); first <= last; {
-		// One lock covers a range in both maps, since a deadline replaces an intent.
-		t.mutex.RLock()
-		end := min(t.deadlines.findBatchEnd(first, last), t.intents.findBatchEnd(first, last))
-		t.deadlines.addWords(&part, Range{first, end}, cutoffSeconds, salt, false)
-		t.intents.addWords(&part, Range{first, end}, cutoffSeconds, salt, true)
-		t.mutex.RUnlock()
-		first = end + 1
+// Symbols has a symbol for each deadline, and each later expiry, that is after a cutoff.
+type Symbols struct {
+	Values []uint64
+	// Fingerprints has that of each value. They are in no order.
+	Fingerprints []Fingerprint
+}
+
+var symbolsPool = sync.Pool{New: func() any { return &Symbols{} }}
+
+// acquireSymbols returns empty Symbols, which the caller must put back into symbolsPool.
+func acquireSymbols() *Symbols {
+	s, _ := symbolsPool.Get().(*Symbols)
+	s.Values, s.Fingerprints = s.Values[:0], s.Fingerprints[:0]
+	return s
+}
+
+// addItems includes the items after cutoffSeconds. kind is 0 for deadlines and 1 for intents.
+func (s *Symbols) addItems(items []item, cutoffSeconds uint32, hasher sketch.Hasher, kind uint64) {
+	count := len(s.Values)
+	values, fingerprints := slices.Grow(s.Values, len(items))[:count+len(items)], slices.Grow(s.Fingerprints, len(items))[:count+len(items)]
+	for _, added := range items {
+		values[count], fingerprints[count] = hasher.Hash(uint64(added.fingerprint), uint64(added.seconds)<<1|kind), added.fingerprint
+		count += int((uint64(cutoffSeconds) - uint64(added.seconds)) >> 63) // a branch would often be mispredicted
 	}
-	return part
+	s.Values, s.Fingerprints = values[:count], fingerprints[:count]
+}
+
+// ScanSymbols visits the symbols of bounds under salt, a batch at a time. It
+// includes the times of every entry that was added before it began, or later ones.
+func (t *Table) ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols)) {
+	hasher, cutoffSeconds := sketch.NewHasher(salt), convertCutoff(cutoff)
+	t.scanBatches(bounds, func(b *batch) bool {
+		symbols := acquireSymbols()
+		defer symbolsPool.Put(symbols)
+		symbols.addItems(b.deadlines, cutoffSeconds, hasher, 0)
+		symbols.addItems(b.intents, cutoffSeconds, hasher, 1)
+		visit(symbols)
+		return true
+	})
 }

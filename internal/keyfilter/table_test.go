@@ -19,10 +19,25 @@ func listEntries(table *Table, first, last Fingerprint, cutoff int64) (entries [
 	return entries
 }
 
-// drawEntry repeats fingerprints, in few shards and at both ends of a shard.
+// drawEntry repeats fingerprints, in dense clusters that are far apart. A few times are so late that they widen their blocks.
 func drawEntry(random *rand.Rand) Entry {
-	fingerprint := (Fingerprint(random.IntN(5))<<32 + Fingerprint(random.IntN(1000)) - 500) & MaxFingerprint
-	return Entry{fingerprint, random.Int64N(100_000), random.Int64N(2) * random.Int64N(100_000)}
+	fingerprint := (Fingerprint(random.IntN(5))<<41 + Fingerprint(random.IntN(1000)) - 500) & MaxFingerprint
+	if random.IntN(1000) == 0 {
+		return Entry{fingerprint, random.Int64N(1 << 42), random.Int64N(1 << 42)}
+	}
+	return Entry{fingerprint, 1 + random.Int64N(100_000), random.Int64N(2) * random.Int64N(25) * 4000}
+}
+
+func countTimes(entries map[Fingerprint]Entry) (count int) {
+	for _, entry := range entries {
+		if entry.Deadline > 0 {
+			count++
+		}
+		if entry.Expiry > entry.Deadline {
+			count++
+		}
+	}
+	return count
 }
 
 func TestTableMatchesAMap(t *testing.T) {
@@ -33,13 +48,25 @@ func TestTableMatchesAMap(t *testing.T) {
 		if stored.Fingerprint = entry.Fingerprint; table.Get(entry.Fingerprint) != stored {
 			t.Fatalf("step %d: Get = %v, expected %v", step, table.Get(entry.Fingerprint), stored)
 		}
-		if random.IntN(3) > 0 {
-			table.Add(entry)
-			model[entry.Fingerprint] = stored.Merge(entry)
-		} else if isExpired := stored.Expiry != 0 && stored.Expiry <= cutoff; table.Remove(entry.Fingerprint, cutoff) != isExpired {
-			t.Fatalf("step %d: Remove of %v at cutoff %d did not return %v", step, stored, cutoff, isExpired)
-		} else if isExpired {
-			delete(model, entry.Fingerprint)
+		switch choice := random.IntN(2000); {
+		case choice == 0:
+			count := len(model)
+			maps.DeleteFunc(model, func(_ Fingerprint, e Entry) bool { return e.Expiry <= cutoff })
+			if hasRemoved := table.RemoveExpired(cutoff); hasRemoved != (len(model) < count) {
+				t.Fatalf("step %d: RemoveExpired of %d entries returned %t", step, count-len(model), hasRemoved)
+			}
+		default:
+			entries := Entries{entry}
+			for choice < 20 && random.IntN(1000) > 0 {
+				entries = append(entries, drawEntry(random))
+			}
+			if choice%2 == 0 {
+				entries.Sort()
+			}
+			table.Add(entries...)
+			for _, added := range entries {
+				model[added.Fingerprint] = added.Merge(model[added.Fingerprint])
+			}
 		}
 		if step%500 != 0 {
 			continue
@@ -49,6 +76,9 @@ func TestTableMatchesAMap(t *testing.T) {
 				return e.Fingerprint < bounds[0] || e.Fingerprint > bounds[1] || e.Expiry <= cutoff
 			})
 			Entries(expected).Sort()
+			if deadlineCount, intentCount := table.GetCounts(); deadlineCount+intentCount != countTimes(model) {
+				t.Fatalf("step %d: the table counts %d deadlines and %d intents, expected %d in all", step, deadlineCount, intentCount, countTimes(model))
+			}
 			if actual := listEntries(table, bounds[0], bounds[1], cutoff); !slices.Equal(actual, expected) {
 				t.Fatalf("step %d: Scan of %x visited %d entries, expected %d", step, bounds, len(actual), len(expected))
 			}
@@ -84,7 +114,7 @@ func BenchmarkFullTable(b *testing.B) {
 		runtime.ReadMemStats(&before)
 		random, table := rand.New(rand.NewPCG(5, 6)), &Table{}
 		for range entryCount {
-			table.Add(Entry{Fingerprint: Fingerprint(random.Uint64()) & MaxFingerprint, Deadline: 1 << 40})
+			table.Add(Entry{Fingerprint: Fingerprint(random.Uint64()) & MaxFingerprint, Deadline: 1024_000 * (1<<20 + random.Int64N(422))})
 		}
 		runtime.GC()
 		runtime.ReadMemStats(&after)

@@ -2,141 +2,171 @@ package keyfilter
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/store/sorted"
 )
 
-// timeMap maps fingerprints to times in seconds, of which 0 means none. A shard implies the highest
-// bits of its fingerprints, so one word has the other 32 and the time.
+// minRepackedCount is the changes of one block from which packing it again is faster than making each.
+const minRepackedCount = 12
+
+// timeMap maps fingerprints to times in seconds, of which 0 means none.
 type timeMap struct {
-	// shardKeys has those bits of each shard, in ascending order. No shard is empty.
-	shardKeys []uint16
-	shards    []*sorted.Map[struct{}]
-	count     int
+	// blocks has each block under the highest fingerprint that belongs in it. Unless the map
+	// is empty, the last key is MaxFingerprint. Only the last block may be empty.
+	blocks sorted.Map[block]
+	count  int
 }
 
-func getShardKey(fingerprint Fingerprint) uint16 { return uint16(fingerprint >> 32) }
+type blockCursor = sorted.Cursor[block]
 
-func newWord(fingerprint Fingerprint, seconds uint32) uint64 {
-	return uint64(fingerprint)<<32 | uint64(seconds)
+func (m *timeMap) get(fingerprint Fingerprint) (seconds uint32) {
+	if m.count > 0 {
+		_, seconds = m.blocks.Seek(uint64(fingerprint)).GetValue().find(fingerprint)
+	}
+	return seconds
 }
 
-// find returns the index of the fingerprint's shard and, if that exists, its cursor there.
-func (m *timeMap) find(fingerprint Fingerprint) (index int, cursor sorted.Cursor[struct{}], seconds uint32) {
-	index, exists := slices.BinarySearch(m.shardKeys, getShardKey(fingerprint))
-	if exists {
-		if cursor = m.shards[index].Seek(newWord(fingerprint, 0)); cursor.IsValid() && uint32(cursor.GetKey()>>32) == uint32(fingerprint) {
-			seconds = uint32(cursor.GetKey())
+// raise gives each fingerprint of items at least its time, which must not be 0. It is fastest if they ascend.
+func (m *timeMap) raise(items []item) {
+	if m.blocks.Len() == 0 && len(items) > 0 {
+		m.blocks.Insert(m.blocks.Seek(0), uint64(MaxFingerprint), block{})
+	}
+	for len(items) > 0 {
+		cursor, count := m.blocks.Seek(uint64(items[0].fingerprint)), 1
+		for key := Fingerprint(cursor.GetKey()); count < len(items) && items[count-1].fingerprint < items[count].fingerprint && items[count].fingerprint <= key; {
+			count++
+		}
+		run, b := items[:count], cursor.GetValue()
+		for items = items[count:]; count < minRepackedCount && len(run) > 0; run = run[1:] {
+			index, stored := b.find(run[0].fingerprint)
+			if stored < run[0].seconds && !b.tryPut(index, run[0], stored == 0) {
+				break
+			}
+			if stored == 0 {
+				m.count++
+			}
+		}
+		if len(run) > 0 {
+			var buffer [2 * maxBlockLength]item
+			m.replaceBlock(cursor, appendMerged(buffer[:0], b, run))
 		}
 	}
-	return index, cursor, seconds
 }
 
-func (m *timeMap) get(fingerprint Fingerprint) uint32 {
-	_, _, seconds := m.find(fingerprint)
-	return seconds
-}
-
-// raise makes the time of fingerprint at least seconds, and returns it.
-func (m *timeMap) raise(fingerprint Fingerprint, seconds uint32) uint32 {
-	index, cursor, stored := m.find(fingerprint)
-	switch {
-	case stored >= seconds:
-		return stored
-	case stored != 0:
-		m.shards[index].ReplaceKey(cursor, newWord(fingerprint, seconds))
-		return seconds
-	case index == len(m.shards) || m.shardKeys[index] != getShardKey(fingerprint):
-		m.shardKeys, m.shards = slices.Insert(m.shardKeys, index, getShardKey(fingerprint)), slices.Insert(m.shards, index, &sorted.Map[struct{}]{})
-		cursor = m.shards[index].Seek(0)
+// appendMerged appends the items of b and of added, with the later time of a fingerprint that both have.
+func appendMerged(merged []item, b *block, added []item) []item {
+	var buffer [maxBlockLength]item
+	stored := b.appendItems(buffer[:0], 0, int(b.length))
+	merged = slices.Grow(merged, len(stored)+len(added))
+	for _, next := range added {
+		for ; len(stored) > 0 && stored[0].fingerprint < next.fingerprint; stored = stored[1:] {
+			merged = append(merged, stored[0])
+		}
+		if len(stored) > 0 && stored[0].fingerprint == next.fingerprint {
+			next.seconds, stored = max(next.seconds, stored[0].seconds), stored[1:]
+		}
+		merged = append(merged, next)
 	}
-	m.shards[index].Insert(cursor, newWord(fingerprint, seconds), struct{}{})
-	m.count++
-	return seconds
+	return append(merged, stored...)
+}
+
+// replaceBlock packs items in place of the block at cursor. If they are few, they join the next block.
+func (m *timeMap) replaceBlock(cursor blockCursor, items []item) {
+	m.count += len(items) - int(cursor.GetValue().length)
+	key := cursor.GetKey()
+	if next := cursor.Next(); len(items) < minBlockLength && next.IsValid() {
+		key, items = next.GetKey(), next.GetValue().appendItems(items, 0, int(next.GetValue().length))
+		m.blocks.Delete(cursor)
+	}
+	var last block
+	for len(items) > 0 {
+		length := len(items)
+		if length > maxBlockLength {
+			length = min(packedBlockLength, length/2)
+		}
+		packed := newBlock(items[:length])
+		if lastKey := uint64(items[packed.length-1].fingerprint); int(packed.length) < len(items) {
+			m.blocks.Insert(m.blocks.Seek(lastKey), lastKey, packed)
+		} else {
+			last = packed
+		}
+		items = items[packed.length:]
+	}
+	*m.blocks.Seek(key).GetValue() = last
 }
 
 // removeThrough deletes fingerprint if its time is at most seconds.
 func (m *timeMap) removeThrough(fingerprint Fingerprint, seconds uint32) {
-	index, cursor, stored := m.find(fingerprint)
+	if m.count == 0 {
+		return
+	}
+	cursor := m.blocks.Seek(uint64(fingerprint))
+	b := cursor.GetValue()
+	index, stored := b.find(fingerprint)
 	if stored == 0 || stored > seconds {
 		return
 	}
 	m.count--
-	if m.shards[index].Delete(cursor); m.shards[index].Len() == 0 {
-		m.shardKeys, m.shards = slices.Delete(m.shardKeys, index, index+1), slices.Delete(m.shards, index, index+1)
+	if b.delete(index); b.length%minBlockLength == 0 || b.length == minBlockLength-1 { // frees the unused capacity
+		var buffer [2 * maxBlockLength]item
+		m.replaceBlock(cursor, b.appendItems(buffer[:0], 0, int(b.length)))
 	}
 }
 
-// timeCursor walks a timeMap in ascending order. At the end its fingerprint is above MaxFingerprint.
-type timeCursor struct {
-	source      *timeMap
-	shardIndex  int
-	cursor      sorted.Cursor[struct{}]
-	fingerprint Fingerprint
-}
-
-// seek returns the cursor of the lowest fingerprint from first on.
-func (m *timeMap) seek(first Fingerprint) timeCursor {
-	c := timeCursor{source: m, fingerprint: MaxFingerprint + 1}
-	if c.shardIndex, _ = slices.BinarySearch(m.shardKeys, getShardKey(first)); c.shardIndex < len(m.shards) {
-		if m.shardKeys[c.shardIndex] != getShardKey(first) {
-			first = 0
+// removeFunc deletes the items in bounds for which isRemoved is true.
+func (m *timeMap) removeFunc(bounds Range, isRemoved func(item) bool) {
+	var buffer [2 * maxBlockLength]item
+	for m.count > 0 && bounds.First <= bounds.Last {
+		cursor, current := m.blocks.Seek(uint64(bounds.First)), bounds
+		b := cursor.GetValue()
+		bounds.First = Fingerprint(cursor.GetKey()) + 1
+		kept := slices.DeleteFunc(b.appendItems(buffer[:0], 0, int(b.length)), func(stored item) bool {
+			return current.First <= stored.fingerprint && stored.fingerprint <= current.Last && isRemoved(stored)
+		})
+		if len(kept) < int(b.length) {
+			m.replaceBlock(cursor, kept)
 		}
-		c.moveTo(m.shards[c.shardIndex].Seek(newWord(first, 0)))
 	}
-	return c
 }
 
-func (c *timeCursor) moveTo(cursor sorted.Cursor[struct{}]) {
-	if c.cursor = cursor; !cursor.IsValid() {
-		if c.shardIndex++; c.shardIndex == len(c.source.shards) {
-			c.fingerprint = MaxFingerprint + 1
-			return
-		}
-		c.cursor = c.source.shards[c.shardIndex].Seek(0)
-	}
-	c.fingerprint = Fingerprint(c.source.shardKeys[c.shardIndex])<<32 | Fingerprint(c.cursor.GetKey()>>32)
+// blockPart is the items of a block from index first to before index end.
+type blockPart struct {
+	*block
+	first, end int
 }
 
-// take returns the time of fingerprint and moves on, if the cursor is there. Otherwise it returns 0.
-func (c *timeCursor) take(fingerprint Fingerprint) (seconds uint32) {
-	if c.fingerprint == fingerprint {
-		seconds = uint32(c.cursor.GetKey())
-		c.moveTo(c.cursor.Next())
-	}
-	return seconds
-}
-
-// scanWords yields the runs of words from first to last, each with the key of its shard.
-func (m *timeMap) scanWords(first, last Fingerprint) iter.Seq2[uint16, []uint64] {
-	return func(yield func(uint16, []uint64) bool) {
-		for index, _ := slices.BinarySearch(m.shardKeys, getShardKey(first)); index < len(m.shards) && m.shardKeys[index] <= getShardKey(last); index++ {
-			shard, start := m.shards[index], Fingerprint(m.shardKeys[index])<<32
-			for words := range shard.ScanChunks(shard.Seek(newWord(max(first, start), 0)), newWord(min(last, start|math.MaxUint32), math.MaxUint32)) {
-				if !yield(m.shardKeys[index], words) {
-					return
-				}
+// scanBlocks yields the items in bounds.
+func (m *timeMap) scanBlocks(bounds Range) iter.Seq[blockPart] {
+	return func(yield func(blockPart) bool) {
+		for cursor := m.blocks.Seek(uint64(bounds.First)); cursor.IsValid(); cursor = cursor.Next() {
+			b, isLast := cursor.GetValue(), Fingerprint(cursor.GetKey()) >= bounds.Last
+			part := blockPart{b, b.countBelow(bounds.First), int(b.length)}
+			if isLast {
+				part.end = b.countBelow(bounds.Last + 1)
+			}
+			if part.first < part.end && !yield(part) || isLast {
+				return
 			}
 		}
 	}
 }
 
-// findBatchEnd returns the last fingerprint of a digest's batch that starts at first and ends by last.
-func (m *timeMap) findBatchEnd(first, last Fingerprint) Fingerprint {
-	const batchWordCount = 8 * batchSize
+// findBatchEnd returns the end of the first batchSize items in bounds, or that of bounds if it has fewer.
+func (m *timeMap) findBatchEnd(bounds Range) Fingerprint {
 	count := 0
-	for shardKey, words := range m.scanWords(first, last) {
-		if count += len(words); count >= batchWordCount {
-			return Fingerprint(shardKey)<<32 | Fingerprint(words[len(words)-1]>>32)
+	for part := range m.scanBlocks(bounds) {
+		if count += part.end - part.first; count >= batchSize {
+			return part.getItem(part.end - 1 - (count - batchSize)).fingerprint
 		}
 	}
-	return last
+	return bounds.Last
 }
 
-func (m *timeMap) addWords(part *Part, bounds Range, cutoffSeconds uint32, salt uint64, isIntent bool) {
-	for shardKey, words := range m.scanWords(bounds.First, bounds.Last) {
-		part.addWords(words, cutoffSeconds, newShardSalt(salt, shardKey, isIntent))
+// appendItems appends those in bounds.
+func (m *timeMap) appendItems(items []item, bounds Range) []item {
+	for part := range m.scanBlocks(bounds) {
+		items = part.appendItems(items, part.first, part.end)
 	}
+	return items
 }

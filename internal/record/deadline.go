@@ -52,12 +52,16 @@ func (batch *Batch) getDeadline(index int) int64 {
 	return 0
 }
 
-// codeDeadlines codes each deadline relative to the previous one, so the equal deadlines of an announce take one byte each.
+// codeDeadlines codes the deadlines as columns, so equal ones take no further byte.
 func (batch *Batch) codeDeadlines(c *codec.Codec, maxCount int) {
-	var previous uint64
-	codec.SliceFunc(c, &batch.Deadlines, maxCount, func(deadline *int64) {
-		if previous = codeRelative(c, uint64(*deadline), previous); c.IsDecoding() {
-			*deadline = int64(previous)
+	codec.Groups(c, &batch.Deadlines, maxCount, func(deadlines []int64) {
+		var column [codec.MaxColumnLength]uint64
+		for i, deadline := range deadlines {
+			column[i] = uint64(deadline)
+		}
+		codec.Column(c, column[:len(deadlines)])
+		for i := 0; c.IsDecoding() && i < len(deadlines); i++ {
+			deadlines[i] = int64(column[i])
 		}
 	})
 }

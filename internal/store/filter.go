@@ -2,7 +2,7 @@ package store
 
 import "github.com/wayfern/wayfern/internal/keyfilter"
 
-// DefaultMaxIntentCount is twice the filter entries of a full server, and takes 34 MB.
+// DefaultMaxIntentCount is twice the filter entries of a full server, and takes 25 MB.
 const DefaultMaxIntentCount = 4 << 20
 
 // Filter is the key filter of one keyspace, which shares its fate with the records.
@@ -19,7 +19,7 @@ type Filter interface {
 	// The reads are those of keyfilter.Table.
 	Get(fingerprint keyfilter.Fingerprint) keyfilter.Entry
 	Scan(first, last keyfilter.Fingerprint, cutoff int64, visit func(keyfilter.Entry) bool)
-	ComputePart(bounds keyfilter.Range, cutoff int64, salt uint64) keyfilter.Part
+	ScanSymbols(bounds keyfilter.Range, cutoff int64, salt uint64, visit func(*keyfilter.Symbols))
 	GetCounts() (deadlineCount, intentCount int)
 	GetFullUntil() int64
 }

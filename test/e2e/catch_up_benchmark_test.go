@@ -51,7 +51,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		sources := getServers(b, network)
 		file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
 		storetest.RequireNoError(b, err)
-		history := newProductionHistory(file.ID, file.GetRetention(), *catchUpEntryCount)
+		history := newProductionHistory(file, *catchUpEntryCount)
 		runDevnet("down")
 		for _, scheme := range schemes {
 			template := history.writeStore(b, scheme, keyspace.FullSet(), history.present)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
@@ -24,7 +25,7 @@ import (
 // 10 large providers. In that hour 2.1% were announced, a 22nd of the providers renewed, one of them large,
 // and a 24th of the deadlines were refreshed. The key filter also has twice as many keys without a live claim.
 type productionHistory struct {
-	network              identity.NetworkID
+	file                 *config.Network
 	startTime            time.Time
 	present, hourEarlier []announcedClaim
 }
@@ -36,9 +37,9 @@ type announcedClaim struct {
 	deadline  int64
 }
 
-func newProductionHistory(network identity.NetworkID, retention time.Duration, entryCount int) *productionHistory {
+func newProductionHistory(file *config.Network, entryCount int) *productionHistory {
 	const renewalHourCount, refreshHourCount, serialStride = 22, 24, 150
-	production, now := storetest.NewProductionServer(nil, 0), time.Now()
+	production, network, now := storetest.NewProductionServer(nil, 0), file.ID, time.Now()
 	providerCount := storetest.LargeProviderCount + entryCount*production.SmallProviderCount/production.EntryCount
 	keys, leases, earlierLeases := make([]identity.Key, providerCount), make([]*record.Lease, providerCount), make([]*record.Lease, providerCount)
 	runInParallel(providerCount, func(index int) {
@@ -53,7 +54,7 @@ func newProductionHistory(network identity.NetworkID, retention time.Duration, e
 			earlierLeases[index] = newLease((48 - renewalHourCount) * time.Hour)
 		}
 	})
-	h := &productionHistory{network: network, startTime: now, present: make([]announcedClaim, entryCount), hourEarlier: make([]announcedClaim, entryCount)}
+	h := &productionHistory{file: file, startTime: now, present: make([]announcedClaim, entryCount), hourEarlier: make([]announcedClaim, entryCount)}
 	earlierCount := entryCount - entryCount*21/1000
 	runInParallel(entryCount, func(index int) {
 		provider := rand.IntN(storetest.LargeProviderCount)
@@ -66,13 +67,14 @@ func newProductionHistory(network identity.NetworkID, retention time.Duration, e
 		hash := sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		multihash := append([]byte{0x12, 0x20}, hash[:]...)
 		claim := record.NewClaim(network, keys[provider], leases[provider].Serials[0].First+uint64(index)*serialStride, multihash)
-		deadline := now.Add(retention - rand.N(time.Hour)).UnixMilli()
+		intentTime := now.Add(-rand.N(time.Hour))
 		if index < earlierCount {
-			deadline -= int64(index%refreshHourCount) * time.Hour.Milliseconds()
+			intentTime = intentTime.Add(-time.Duration(index%refreshHourCount) * time.Hour)
 		}
+		deadline := file.GetIntentExpiry(intentTime)
 		h.present[index], h.hourEarlier[index] = announcedClaim{multihash, claim, leases[provider], deadline}, announcedClaim{multihash, claim, earlierLeases[provider], deadline}
 		if index%refreshHourCount == 0 {
-			h.hourEarlier[index].deadline -= (refreshHourCount * time.Hour).Milliseconds()
+			h.hourEarlier[index].deadline = file.GetIntentExpiry(intentTime.Add(-refreshHourCount * time.Hour))
 		}
 	})
 	h.hourEarlier = h.hourEarlier[:earlierCount]
@@ -94,7 +96,7 @@ func runInParallel(count int, run func(index int)) {
 // listRecords returns those of claims that are in keys, in ascending order.
 func (h *productionHistory) listRecords(scheme record.Scheme, keys keyspace.Set, claims []announcedClaim) (records []record.Record) {
 	for _, announced := range claims {
-		if r := record.NewRecord(scheme, h.network, announced.multihash, announced.claim, announced.lease); keys.Contains(r.Position) {
+		if r := record.NewRecord(scheme, h.file.ID, announced.multihash, announced.claim, announced.lease); keys.Contains(r.Position) {
 			r.Deadline = announced.deadline
 			records = append(records, r)
 		}
@@ -107,7 +109,7 @@ func (h *productionHistory) listRecords(scheme record.Scheme, keys keyspace.Set,
 func (h *productionHistory) listFormerKeys(scheme record.Scheme, keys keyspace.Set) (entries []keyfilter.Entry) {
 	random := rand.New(rand.NewPCG(uint64(scheme.Version()), 0))
 	for range 2 * len(h.present) {
-		position, expiry := keyspace.NewRandomPosition(random, keyspace.Prefix{}), h.startTime.Add(time.Hour+time.Duration(random.Int64N(int64(48*time.Hour)))).UnixMilli()
+		position, expiry := keyspace.NewRandomPosition(random, keyspace.Prefix{}), h.file.GetIntentExpiry(h.startTime.Add(time.Hour+time.Duration(random.Int64N(int64(48*time.Hour)))-h.file.GetRetention()))
 		if keys.Contains(position) {
 			entries = append(entries, keyfilter.Entry{Fingerprint: keyfilter.NewFingerprint(position), Expiry: expiry, Deadline: expiry})
 		}

@@ -42,7 +42,7 @@ type Copier struct {
 	// runningCounts has the pulls from each server.
 	runningCounts     map[identity.Endpoint]int
 	isFetchingHistory bool
-	streams           streamQueue
+	streams           streamLocks
 	// answerLoad is the requests of other servers in progress.
 	answerLoad int
 }
@@ -51,7 +51,7 @@ type Copier struct {
 func New(local *replica.Replica, recovery Recovery) *Copier {
 	c := &Copier{Replica: local, recovery: recovery, runningCounts: map[identity.Endpoint]int{}}
 	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
-	c.streams.timer = host.NewTimer(c.Router, c.startNextStream)
+	c.streams.timer = host.NewTimer(c.Router, func() { c.releaseLocks(nil) })
 	return c
 }
 

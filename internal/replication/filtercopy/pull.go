@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// minPageSize is the entries of the first reply, and maxPageSize about 200 kB of them.
-	minPageSize, maxPageSize = 256, 32768
+	// minPageSize is the entries of the first reply, and maxPageSize about 350 kB of them.
+	minPageSize, maxPageSize = 256, keyfilter.MaxEntryCount
 	// maxMergeCount bounds how long a page delays the other writes of the store.
 	maxMergeCount = 8192
 	// maxRangeCount is the pending ranges of one request, each of which becomes up to 16 parts.
@@ -47,6 +47,8 @@ type pendingRange struct {
 	// differenceCount is the server's estimate, or 0 if it has not compared the range.
 	differenceCount int
 	sketchCount     int
+	// isStreamed marks the rest of a range of which the server sends every entry, so that it needs no digest.
+	isStreamed bool
 }
 
 // getCellCount returns the size of the range's next sketch, or 0 if it needs a digest or a split.
@@ -72,6 +74,8 @@ func newRound(local *keyfilter.Selection, ranges []pendingRange) (r round) {
 		switch cellCount := pending.getCellCount(); {
 		case cellCount > 0:
 			r.probes, r.sketchCounts = append(r.probes, local.NewSketchProbe(pending.Range, cellCount)), append(r.sketchCounts, pending.sketchCount+1)
+		case pending.isStreamed:
+			parts = append(parts, keyfilter.Part{Range: pending.Range})
 		case pending.differenceCount > 0:
 			parts = local.AppendSplit(nil, pending.Part)
 		default:
@@ -100,14 +104,28 @@ type pull struct {
 	// received is the context of the last reply.
 	received   *wire.Context
 	credential *view.View
-	// pending is in ascending order. laterCutoffs has the cutoffs of the passes after this one.
+	// pending is in ascending order. laterCutoffs has the cutoffs of the further passes over local.Keys.
 	pending      []pendingRange
 	laterCutoffs []int64
-	isStream     bool
-	pageSize     int
-	roundCount   int
-	retryCount   int
+	// remainingKeys is compared after those, because another pull was streaming it.
+	remainingKeys keyspace.Set
+	stage         stage
+	pageSize      int
+	roundCount    int
+	retryCount    int
 }
+
+// stage is how a pull treats its present keys.
+type stage uint8
+
+const (
+	// stageSparse has met few differences so far, and runs beside other pulls.
+	stageSparse stage = iota
+	// stageStream has taken the lock of its keys.
+	stageStream
+	// stageRecent is stageStream once the passes of recentShares have begun.
+	stageRecent
+)
 
 // PullFilter merges the entries and deadlines that server has for keys, and counts it as a source if it is fenced and its disk is accepted.
 func (c *Copier) PullFilter(server identity.Endpoint, keys keyspace.Set, done func(error)) {
@@ -133,9 +151,19 @@ func (p *pull) startPass(cutoff int64) {
 	p.sendNextRound()
 }
 
-// startStream compares everything again, since other pulls have run meanwhile.
+// startStream goes on with the keys that no other pull streams, and leaves the others for later.
+// It compares them again, since another stream may have ended meanwhile.
 func (p *pull) startStream() {
-	p.isStream = true
+	lockedKeys := p.lockKeys(p, p.local.Keys)
+	if p.stage, p.local.Keys, p.remainingKeys = stageStream, lockedKeys, p.local.Keys.Subtract(lockedKeys); lockedKeys.IsEmpty() {
+		p.waitForLocks(p)
+	} else {
+		p.startPass(p.local.Cutoff)
+	}
+}
+
+func (p *pull) compareRemainingKeys() {
+	p.stage, p.local.Keys, p.remainingKeys, p.pageSize = stageSparse, p.remainingKeys, keyspace.Set{}, maxSparseCount
 	p.startPass(p.local.Cutoff)
 }
 
@@ -146,7 +174,7 @@ func (p *pull) startRecentPasses() {
 		cutoffs = append(cutoffs, p.Router.Now().Add(retention-retention/share).UnixMilli())
 	}
 	cutoffs = append(cutoffs, p.local.Cutoff)
-	p.laterCutoffs = cutoffs[1:]
+	p.stage, p.laterCutoffs = stageRecent, cutoffs[1:]
 	p.startPass(cutoffs[0])
 }
 
@@ -161,7 +189,7 @@ func (p *pull) finish(err error) {
 		p.evidence.addPull(p.server.ID, p.source, p.pulled)
 		p.checkTimer.Schedule(p.Router.GetHedgeDelay() / 4)
 	}
-	p.endStream(p)
+	p.releaseLocks(p)
 	p.done(err)
 }
 
@@ -215,8 +243,8 @@ func (p *pull) send(r round) {
 		}
 		if p.roundCount == 1 {
 			p.pageSize = maxSparseCount
-		} else if p.isStream && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
-			p.pageSize = min(2*p.pageSize, maxPageSize)
+		} else if p.renewLock(p); p.stage != stageSparse && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
+			p.pageSize = min(4*p.pageSize, maxPageSize)
 		}
 		if limit := p.NewCopyValidator().MaxDeadline + (p.Router.Network.GetDeadlineMargin() + time.Second).Milliseconds(); limitTimes(reply, limit) {
 			p.source = nil // if it is honest, its entries outlast the ones that are merged here
@@ -268,10 +296,11 @@ func (p *pull) addPending(r round, difference *keyfilter.Difference) error {
 		case isOpen && probe.Count <= keyfilter.MaxUnsplitCount:
 			return fmt.Errorf("the reply leaves a range of %d entries open, expected more than %d", probe.Count, keyfilter.MaxUnsplitCount)
 		case isOpen:
-			added, open = append(added, pendingRange{probe.Part, min(max(open[0].DifferenceCount, 1), probe.Count), r.sketchCounts[index]}), open[1:]
+			added, open = append(added, pendingRange{Part: probe.Part, differenceCount: min(max(open[0].DifferenceCount, 1), probe.Count), sketchCount: r.sketchCounts[index]}), open[1:]
 		case probe.Last > difference.Last:
+			isStreamed := probe.First <= difference.Last && probe.Sketch == nil
 			probe.First = max(probe.First, difference.Last+1)
-			added = append(added, pendingRange{Part: probe.Part})
+			added = append(added, pendingRange{Part: probe.Part, isStreamed: isStreamed})
 		}
 	}
 	if len(open) > 0 {
@@ -288,6 +317,18 @@ func (p *pull) isDense() bool {
 		differenceCount += pending.differenceCount
 	}
 	return differenceCount > maxSparseCount || len(p.pending) > maxRangeCount
+}
+
+// hasMostEntries reports whether this server lacks less than a quarter of the entries of the pending ranges.
+func (p *pull) hasMostEntries() bool {
+	surplus := 0
+	for _, pending := range p.pending {
+		if pending.isStreamed {
+			return false
+		}
+		surplus += pending.Count - 3*pending.differenceCount
+	}
+	return surplus > 0
 }
 
 // limitTimes lowers the times of reply to limit, so that a faulty server can make no entry permanent. It reports whether any was later.
@@ -328,15 +369,17 @@ func (p *pull) mergePage(reply *wire.PullFilterReply) {
 func (p *pull) advance(reply *wire.PullFilterReply) {
 	isTruncated := reply.Difference.Last < keyfilter.MaxFingerprint
 	switch {
-	case len(p.pending) == 0 && len(p.laterCutoffs) == 0:
-		p.finish(nil)
-	case len(p.pending) == 0:
+	case len(p.pending) == 0 && len(p.laterCutoffs) > 0:
 		cutoff := p.laterCutoffs[0]
 		p.laterCutoffs = p.laterCutoffs[1:]
 		p.startPass(cutoff)
-	case !p.isStream && (isTruncated || p.isDense()):
-		p.queueStream(p)
-	case p.laterCutoffs == nil && len(p.evidence.sources) == 0 && p.isDense():
+	case len(p.pending) == 0 && !p.remainingKeys.IsEmpty():
+		p.waitForLocks(p)
+	case len(p.pending) == 0:
+		p.finish(nil)
+	case p.stage == stageSparse && (isTruncated || p.isDense()):
+		p.startStream()
+	case p.stage == stageStream && len(p.evidence.sources) == 0 && p.isDense() && p.hasMostEntries():
 		p.startRecentPasses()
 	case isTruncated:
 		p.Budget.Wait(reply.Pause, p.sendNextRound)

@@ -2,42 +2,82 @@ package filtercopy
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
-// streamTimeoutCount is the request timeouts after which a slow stream no longer delays the next.
-const streamTimeoutCount = 2
+const (
+	// stallTimeoutCount is the request timeouts without a reply after which a stream loses its lock.
+	stallTimeoutCount = 2
+	// maxLockTimeoutCount is those after which it loses the lock in any case, since a faulty server can make up entries.
+	maxLockTimeoutCount = 16
+)
 
-// streamQueue runs the pulls with large differences one after another. Each then
-// finds that the earlier ones have brought most of its entries.
-type streamQueue struct {
-	// current is the pull that started last, or nil if that has ended.
-	current *pull
-	waiting []*pull
+// streamLocks lets one pull at a time stream each key. The others compare
+// those keys afterwards, and find that the stream has brought most of their entries.
+type streamLocks struct {
+	held []streamLock
+	// waiters is the pulls whose remaining keys overlap a lock.
+	waiters []*pull
 	timer   *host.Timer
 }
 
-func (c *Copier) queueStream(p *pull) {
-	if c.streams.waiting = append(c.streams.waiting, p); c.streams.current == nil {
-		c.startNextStream()
+type streamLock struct {
+	owner *pull
+	keys  keyspace.Set
+	// endTime is the uptime at which the lock lapses. A reply moves it, up to maxEndTime.
+	endTime, maxEndTime time.Duration
+}
+
+func (l *streamLocks) getLockedKeys() (keys keyspace.Set) {
+	for _, lock := range l.held {
+		keys = keys.Union(lock.keys)
+	}
+	return keys
+}
+
+// lockKeys gives p those of keys that are not locked, and returns them.
+func (c *Copier) lockKeys(p *pull, keys keyspace.Set) keyspace.Set {
+	if keys = keys.Subtract(c.streams.getLockedKeys()); !keys.IsEmpty() {
+		c.streams.held = append(c.streams.held, streamLock{owner: p, keys: keys, maxEndTime: c.Router.Uptime() + maxLockTimeoutCount*c.Router.Network.RequestTimeout})
+		c.renewLock(p)
+	}
+	return keys
+}
+
+// renewLock follows a reply to p, which need not have a lock.
+func (c *Copier) renewLock(p *pull) {
+	for i := range c.streams.held {
+		if lock, now := &c.streams.held[i], c.Router.Uptime(); lock.owner == p {
+			lock.endTime = min(now+stallTimeoutCount*c.Router.Network.RequestTimeout, lock.maxEndTime)
+			c.streams.timer.Schedule(lock.endTime - now)
+		}
 	}
 }
 
-func (c *Copier) startNextStream() {
-	q := &c.streams
-	if q.timer.Stop(); len(q.waiting) == 0 {
-		q.current = nil
-		return
+// releaseLocks ends the lock of p, which may be nil, and the lapsed ones. It resumes the waiters that no lock blocks.
+func (c *Copier) releaseLocks(p *pull) {
+	l, now := &c.streams, c.Router.Uptime()
+	l.held = slices.DeleteFunc(l.held, func(lock streamLock) bool { return lock.owner == p || lock.endTime <= now })
+	l.timer.Stop()
+	for _, lock := range l.held {
+		l.timer.Schedule(lock.endTime - now)
 	}
-	q.current = q.waiting[0]
-	q.waiting = slices.Delete(q.waiting, 0, 1)
-	q.timer.Schedule(streamTimeoutCount * c.Router.Network.RequestTimeout)
-	q.current.startStream()
+	lockedKeys, waiters := l.getLockedKeys(), l.waiters
+	l.waiters = nil
+	for _, waiter := range waiters {
+		if waiter.remainingKeys.Intersect(lockedKeys).IsEmpty() {
+			waiter.compareRemainingKeys()
+		} else {
+			l.waiters = append(l.waiters, waiter)
+		}
+	}
 }
 
-func (c *Copier) endStream(p *pull) {
-	if c.streams.current == p {
-		c.startNextStream()
-	}
+// waitForLocks releases the lock of p, and compares its remaining keys once no other pull streams them.
+func (c *Copier) waitForLocks(p *pull) {
+	c.streams.waiters = append(c.streams.waiters, p)
+	c.releaseLocks(p)
 }

@@ -75,7 +75,7 @@ func (f *filter) open(database *indexedDatabase, quota store.Quota) error {
 		getRow(reader, filterCutoffTable.newKey(), &expiry)
 		f.nextRowNumber = expiry.rowNumber
 		f.replayRows(reader, filterLogTable.newKey(), newFilterLogKey(expiry.rowNumber))
-		f.removeExpired(expiry.cutoff)
+		f.RemoveExpired(expiry.cutoff)
 		f.replayRows(reader, newFilterLogKey(expiry.rowNumber), kv.GetPrefixEnd(filterLogTable.newKey()))
 	})
 }
@@ -124,9 +124,7 @@ func groupByFingerprint(buffer, entries keyfilter.Entries) keyfilter.Entries {
 }
 
 func (f *filter) addLogged(entries keyfilter.Entries) {
-	for _, entry := range entries {
-		f.Add(entry)
-	}
+	f.Add(entries...)
 	f.loggedCount.Add(int64(len(entries)))
 }
 
@@ -196,28 +194,15 @@ func (f *filter) Merge(entries []keyfilter.Entry) error { return f.update(entrie
 // MarkFull implements store.Filter.
 func (f *filter) MarkFull(expiry int64) error { return f.update(nil, expiry) }
 
-// removeExpired changes only the Table.
-func (f *filter) removeExpired(cutoff int64) (removedCount, keptCount int) {
-	f.Scan(0, keyfilter.MaxFingerprint, 0, func(entry keyfilter.Entry) bool {
-		if entry.Expiry <= cutoff && f.Remove(entry.Fingerprint, cutoff) {
-			removedCount++
-		} else {
-			keptCount++
-		}
-		return true
-	})
-	return removedCount, keptCount
-}
-
 // Expire implements store.Filter. After a failure the removed entries return at the next start.
 func (f *filter) Expire(cutoff int64) error {
 	f.expireMutex.Lock()
 	defer f.expireMutex.Unlock()
-	removedCount, keptCount := f.removeExpired(cutoff)
-	if f.loggedCount.Load() > int64(maxLogFactor*keptCount) {
+	hasRemoved := f.RemoveExpired(cutoff)
+	if deadlineCount, intentCount := f.GetCounts(); f.loggedCount.Load() > int64(maxLogFactor*(deadlineCount+intentCount)) {
 		return f.rewriteLog()
 	}
-	if removedCount == 0 {
+	if !hasRemoved {
 		return nil
 	}
 	return f.database.Update(func(_ kv.Reader, batch *kv.Batch) {

@@ -54,6 +54,12 @@ type Batch struct {
 
 func getFirstSerial(providerIndex int) uint64 { return 1<<60 + uint64(providerIndex)*0x9e3779b97f5 }
 
+// roundDeadline rounds as a production network's writers do.
+func roundDeadline(deadline int64) int64 {
+	const unitMilliseconds = 1024 * 1000
+	return deadline - deadline%unitMilliseconds
+}
+
 // NewLease returns a lease of all of a provider's entries. Its four addresses and
 // its invalid signature are as incompressible as real ones.
 func (s Server) NewLease(providerIndex int, expiry int64) *record.Lease {
@@ -87,7 +93,7 @@ func (s Server) NewBatches() (batches []Batch) {
 			serial := getFirstSerial(providerIndex) + entryCounts[providerIndex]*serialStride + random.Uint64N(serialStride)
 			entryCounts[providerIndex]++
 			added := NewRecord(s.Scheme, leases[providerIndex], serial, contentIndex)
-			added.Deadline = s.Expiry + 3*dayMilliseconds - int64(contentIndex)*7919%(dayMilliseconds/2)
+			added.Deadline = roundDeadline(s.Expiry + 3*dayMilliseconds - int64(contentIndex)*7919%(dayMilliseconds/2))
 			batch.Records = append(batch.Records, added)
 		}
 		batches = append(batches, batch)
@@ -99,7 +105,7 @@ func (s Server) NewBatches() (batches []Batch) {
 func (s Server) MergeEndedKeys(records store.Records) error {
 	random, entries := rand.New(rand.NewPCG(2, 0)), make([]keyfilter.Entry, endedKeyFactor*s.EntryCount)
 	for i := range entries {
-		entries[i] = keyfilter.Entry{Fingerprint: keyfilter.ConvertOffset(random.Uint64()), Deadline: s.Expiry + random.Int64N(2*dayMilliseconds)}
+		entries[i] = keyfilter.Entry{Fingerprint: keyfilter.ConvertOffset(random.Uint64()), Deadline: roundDeadline(s.Expiry + random.Int64N(2*dayMilliseconds))}
 	}
 	for chunk := range slices.Chunk(entries, 16<<10) {
 		if err := records.GetFilter().Merge(chunk); err != nil {
