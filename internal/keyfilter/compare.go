@@ -20,7 +20,8 @@ const (
 // Scanner is the read side of a Table.
 type Scanner interface {
 	Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool)
-	ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols))
+	ComputePart(bounds Range, cutoff int64, salt uint64) Part
+	AppendSymbols(symbols *Symbols, bounds Range, cutoff int64, salt uint64)
 	Get(fingerprint Fingerprint) Entry
 }
 
@@ -105,13 +106,8 @@ func (s *Selection) scan(bounds Range, visit func(Entry) bool) {
 func (s *Selection) ComputePart(bounds Range) Part {
 	part := Part{Range: bounds}
 	for selected := range s.scanRanges(bounds) {
-		s.Filter.ScanSymbols(selected, s.Cutoff, s.Salt, func(symbols *Symbols) {
-			var sum uint64
-			for _, symbol := range symbols.Values {
-				sum += symbol
-			}
-			part.Count, part.Hash = part.Count+len(symbols.Values), part.Hash+sum
-		})
+		added := s.Filter.ComputePart(selected, s.Cutoff, s.Salt)
+		part.Count, part.Hash = part.Count+added.Count, part.Hash+added.Hash
 	}
 	return part
 }

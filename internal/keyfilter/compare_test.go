@@ -63,8 +63,8 @@ type raisingFilter struct {
 	entry Entry
 }
 
-func (f *raisingFilter) ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols)) {
-	f.Table.ScanSymbols(bounds, cutoff, salt, visit)
+func (f *raisingFilter) AppendSymbols(symbols *Symbols, bounds Range, cutoff int64, salt uint64) {
+	f.Table.AppendSymbols(symbols, bounds, cutoff, salt)
 	f.entry.Expiry += 1000
 	f.Add(f.entry)
 }
@@ -96,6 +96,9 @@ func TestSplitPartsHaveTheDigestsOfTheirRanges(t *testing.T) {
 				t.Fatalf("a split of %d entries has the part %+v, expected %+v", count, part, expected)
 			}
 			sum.Last, sum.Count, sum.Hash = part.Last, sum.Count+part.Count, sum.Hash+part.Hash
+		}
+		if sketched := selection.NewSketchProbe(whole.Range, 32).Part; sketched != whole {
+			t.Errorf("the symbols of %d entries add up to %+v, expected %+v", count, sketched, whole)
 		}
 		if sum != whole || walked != whole || whole.Count < count/2 {
 			t.Errorf("the parts of %d entries add up to %+v and a walk to %+v, expected %+v", count, sum, walked, whole)

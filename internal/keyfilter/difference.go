@@ -36,9 +36,7 @@ func (p *Probe) Code(c *codec.Codec) {
 func (s *Selection) listSymbols(bounds Range) *Symbols {
 	all := acquireSymbols()
 	for selected := range s.scanRanges(bounds) {
-		s.Filter.ScanSymbols(selected, s.Cutoff, s.Salt, func(symbols *Symbols) {
-			all.Values, all.Fingerprints = append(all.Values, symbols.Values...), append(all.Fingerprints, symbols.Fingerprints...)
-		})
+		s.Filter.AppendSymbols(all, selected, s.Cutoff, s.Salt)
 	}
 	return all
 }

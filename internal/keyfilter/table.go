@@ -4,12 +4,10 @@ import (
 	"math"
 	"slices"
 	"sync"
-
-	"github.com/wayfern/wayfern/internal/sketch"
 )
 
-// batchSize is the entries that a long operation handles under one lock.
-const batchSize = 1024
+// batchSize is the entries that a long operation handles under one lock, and digestBatchSize those of a digest.
+const batchSize, digestBatchSize = 1024, 4096
 
 // Table is a filter in memory, at 5 to 6 bytes an entry. The zero value is empty. It is safe for
 // concurrent use, and no method holds its lock for longer than batchSize entries take to copy.
@@ -97,10 +95,10 @@ func convertCutoff(cutoff int64) uint32 {
 	return uint32(min(max(cutoff, 0)/millisecondsPerSecond, math.MaxUint32))
 }
 
-// takeBatchRange removes from bounds, and returns, a range with at most batchSize items of each map. The caller has the lock.
+// takeBatchRange removes from bounds, and returns, a range with at most maxCount items of each map. The caller has the lock.
 // One lock must cover a range in both maps, since a deadline replaces an intent.
-func (t *Table) takeBatchRange(bounds *Range) Range {
-	taken := Range{bounds.First, min(t.deadlines.findBatchEnd(*bounds), t.intents.findBatchEnd(*bounds))}
+func (t *Table) takeBatchRange(bounds *Range, maxCount int) Range {
+	taken := Range{bounds.First, min(t.deadlines.findBatchEnd(*bounds, maxCount), t.intents.findBatchEnd(*bounds, maxCount))}
 	bounds.First = taken.Last + 1
 	return taken
 }
@@ -110,7 +108,7 @@ func (t *Table) RemoveExpired(cutoff int64) (hasRemoved bool) {
 	cutoffSeconds := convertCutoff(cutoff)
 	for bounds := (Range{0, MaxFingerprint}); bounds.First <= bounds.Last; {
 		t.mutex.Lock()
-		taken, count := t.takeBatchRange(&bounds), t.intents.count+t.deadlines.count
+		taken, count := t.takeBatchRange(&bounds, batchSize), t.intents.count+t.deadlines.count
 		t.intents.removeFunc(taken, func(intent item) bool { return intent.seconds <= cutoffSeconds })
 		t.deadlines.removeFunc(taken, func(deadline item) bool {
 			return deadline.seconds <= cutoffSeconds && t.intents.get(deadline.fingerprint) == 0
@@ -127,7 +125,7 @@ func (t *Table) scanBatches(bounds Range, visit func(*batch) bool) {
 	defer batchPool.Put(b)
 	for bounds.Last = min(bounds.Last, MaxFingerprint); bounds.First <= bounds.Last; {
 		t.mutex.RLock()
-		taken := t.takeBatchRange(&bounds)
+		taken := t.takeBatchRange(&bounds, batchSize)
 		b.deadlines, b.intents = t.deadlines.appendItems(b.deadlines[:0], taken), t.intents.appendItems(b.intents[:0], taken)
 		if t.mutex.RUnlock(); !visit(b) {
 			return
@@ -156,43 +154,3 @@ func (t *Table) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bo
 	})
 }
 
-// Symbols has a symbol for each deadline, and each later expiry, that is after a cutoff.
-type Symbols struct {
-	Values []uint64
-	// Fingerprints has that of each value. They are in no order.
-	Fingerprints []Fingerprint
-}
-
-var symbolsPool = sync.Pool{New: func() any { return &Symbols{} }}
-
-// acquireSymbols returns empty Symbols, which the caller must put back into symbolsPool.
-func acquireSymbols() *Symbols {
-	s, _ := symbolsPool.Get().(*Symbols)
-	s.Values, s.Fingerprints = s.Values[:0], s.Fingerprints[:0]
-	return s
-}
-
-// addItems includes the items after cutoffSeconds. kind is 0 for deadlines and 1 for intents.
-func (s *Symbols) addItems(items []item, cutoffSeconds uint32, hasher sketch.Hasher, kind uint64) {
-	count := len(s.Values)
-	values, fingerprints := slices.Grow(s.Values, len(items))[:count+len(items)], slices.Grow(s.Fingerprints, len(items))[:count+len(items)]
-	for _, added := range items {
-		values[count], fingerprints[count] = hasher.Hash(uint64(added.fingerprint), uint64(added.seconds)<<1|kind), added.fingerprint
-		count += int((uint64(cutoffSeconds) - uint64(added.seconds)) >> 63) // a branch would often be mispredicted
-	}
-	s.Values, s.Fingerprints = values[:count], fingerprints[:count]
-}
-
-// ScanSymbols visits the symbols of bounds under salt, a batch at a time. It
-// includes the times of every entry that was added before it began, or later ones.
-func (t *Table) ScanSymbols(bounds Range, cutoff int64, salt uint64, visit func(*Symbols)) {
-	hasher, cutoffSeconds := sketch.NewHasher(salt), convertCutoff(cutoff)
-	t.scanBatches(bounds, func(b *batch) bool {
-		symbols := acquireSymbols()
-		defer symbolsPool.Put(symbols)
-		symbols.addItems(b.deadlines, cutoffSeconds, hasher, 0)
-		symbols.addItems(b.intents, cutoffSeconds, hasher, 1)
-		visit(symbols)
-		return true
-	})
-}

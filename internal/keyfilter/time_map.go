@@ -152,12 +152,12 @@ func (m *timeMap) scanBlocks(bounds Range) iter.Seq[blockPart] {
 	}
 }
 
-// findBatchEnd returns the end of the first batchSize items in bounds, or that of bounds if it has fewer.
-func (m *timeMap) findBatchEnd(bounds Range) Fingerprint {
+// findBatchEnd returns the end of the first maxCount items in bounds, or that of bounds if it has fewer.
+func (m *timeMap) findBatchEnd(bounds Range, maxCount int) Fingerprint {
 	count := 0
 	for part := range m.scanBlocks(bounds) {
-		if count += part.end - part.first; count >= batchSize {
-			return part.getItem(part.end - 1 - (count - batchSize)).fingerprint
+		if count += part.end - part.first; count >= maxCount {
+			return part.getItem(part.end - 1 - (count - maxCount)).fingerprint
 		}
 	}
 	return bounds.Last

@@ -38,7 +38,7 @@ func NewHolder(config Config) *Holder {
 	h.Recoverer = recovery.New(h.Replica, h.Reconciler)
 	h.Copier = filtercopy.New(h.Replica, h.Recoverer)
 	h.SetRecovery(h.Recoverer)
-	h.Rebalancer = rebalance.New(h.Replica, h.Reconciler, h.Recoverer)
+	h.Rebalancer = rebalance.New(h.Replica, h.Reconciler, h.Recoverer, h.Copier)
 	h.ReadHandler, h.WriteHandler = readpath.New(h.Replica, h.Recoverer), writepath.New(h.Replica, h.Rebalancer)
 	h.refresher = refresh.New(h.Replica)
 	h.OnShortDeadline = h.refresher.RequestRefresh

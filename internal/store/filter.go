@@ -19,7 +19,8 @@ type Filter interface {
 	// The reads are those of keyfilter.Table.
 	Get(fingerprint keyfilter.Fingerprint) keyfilter.Entry
 	Scan(first, last keyfilter.Fingerprint, cutoff int64, visit func(keyfilter.Entry) bool)
-	ScanSymbols(bounds keyfilter.Range, cutoff int64, salt uint64, visit func(*keyfilter.Symbols))
+	ComputePart(bounds keyfilter.Range, cutoff int64, salt uint64) keyfilter.Part
+	AppendSymbols(symbols *keyfilter.Symbols, bounds keyfilter.Range, cutoff int64, salt uint64)
 	GetCounts() (deadlineCount, intentCount int)
 	GetFullUntil() int64
 }

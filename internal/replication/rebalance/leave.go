@@ -17,6 +17,9 @@ const (
 	missingRemovalStep = "no coordinator confirmed the departure"
 )
 
+// filterTimeoutCount is the request timeouts for which a departure waits for the key filters of its successors.
+const filterTimeoutCount = 5
+
 // departure is the work that overlapping calls of Leave share. It goes on until it
 // is complete or refused, or its last call has timed out.
 type departure struct {
@@ -144,12 +147,12 @@ func (rb *Rebalancer) endDeparture(d *departure, err error) {
 
 // handOffAllKeys completes d once replicas have every record that no earlier handoff has
 // passed on. The server may be the last source of its former keys, so those need as many
-// replicas as its own. The three parts run at once, so that a slow region delays no other.
+// replicas as its own. The parts run at once, so that a slow region delays no other.
 func (rb *Rebalancer) handOffAllKeys(d *departure) {
 	// The credential is the last view that listed the server, even if it has left already.
 	ownKeys := rb.Member.GetKeysIn(rb.Member.GetCredential())
 	formerKeys := rb.Member.GetCoveredKeys().Subtract(ownKeys)
-	remainingCount := 3
+	remainingCount := 4
 	finish := func() {
 		remainingCount--
 		switch v := rb.Member.GetView(); {
@@ -164,6 +167,7 @@ func (rb *Rebalancer) handOffAllKeys(d *departure) {
 		remainingCount++
 		rb.Router.AfterFunc(min(rb.Router.Network.RequestTimeout, d.timeout/4), finish)
 	}
+	rb.filter.WaitForFilterSuccessors(ownKeys.Union(formerKeys), min(filterTimeoutCount*rb.Router.Network.RequestTimeout, d.timeout/3), finish)
 	rb.handOffGoal(d, ownKeys, finish)
 	rb.handOffGoal(d, formerKeys, finish)
 	rb.handOffStrays(d, keyspace.FullSet().Subtract(ownKeys).Subtract(formerKeys), finish)

@@ -27,11 +27,17 @@ type Recovery interface {
 	ScheduleCatchUp()
 }
 
+// FilterCopier is the copies of the key filter, whose sources a departure must not take away.
+type FilterCopier interface {
+	WaitForFilterSuccessors(keys keyspace.Set, timeout time.Duration, done func())
+}
+
 // Rebalancer runs the repair, spread, handoff and departure of one keyspace.
 type Rebalancer struct {
 	*replica.Replica
 	reconciler *reconcile.Reconciler
 	recovery   Recovery
+	filter     FilterCopier
 	repair     repair
 	spread     spread
 	handoff    handoff
@@ -44,8 +50,8 @@ type Rebalancer struct {
 }
 
 // New returns the rebalancer of local, and schedules its first repair.
-func New(local *replica.Replica, reconciler *reconcile.Reconciler, recovery Recovery) *Rebalancer {
-	rb := &Rebalancer{Replica: local, reconciler: reconciler, recovery: recovery}
+func New(local *replica.Replica, reconciler *reconcile.Reconciler, recovery Recovery, filter FilterCopier) *Rebalancer {
+	rb := &Rebalancer{Replica: local, reconciler: reconciler, recovery: recovery, filter: filter}
 	rb.repair = repair{timer: host.NewTimer(rb.Router, rb.startRepair), startTime: rb.Router.Uptime(), sessions: map[identity.PeerID]*reconcile.Session{}}
 	rb.repair.timer.Schedule(host.Jitter(rb.Router, rb.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	rb.spread.view = rb.Member.GetView()

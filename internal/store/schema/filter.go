@@ -199,7 +199,7 @@ func (f *filter) Expire(cutoff int64) error {
 	f.expireMutex.Lock()
 	defer f.expireMutex.Unlock()
 	hasRemoved := f.RemoveExpired(cutoff)
-	if deadlineCount, intentCount := f.GetCounts(); f.loggedCount.Load() > int64(maxLogFactor*(deadlineCount+intentCount)) {
+	if deadlineCount, intentCount := f.GetCounts(); f.loggedCount.Load() > int64(maxLogFactor*max(deadlineCount, intentCount)) {
 		return f.rewriteLog()
 	}
 	if !hasRemoved {

@@ -10,7 +10,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -286,11 +285,9 @@ func TestFilterCoverageSurvivesGracefulStopsOfMostReplicas(t *testing.T) {
 			n.Stop(leavers...)
 			isCovered := n.WaitUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(n.GetServers(), hasFilterGap) })
 			n.ExpectAbsent(n.NewContents(20), n.OldClient)
-			knownbug.ExpectFailure(t, 309, func(t testing.TB) {
-				if !isCovered {
-					t.Error("a filter has a gap 2 minutes after the stops")
-				}
-			})
+			if !isCovered {
+				t.Error("a filter has a gap 2 minutes after the stops")
+			}
 		})
 	}
 }
