@@ -27,7 +27,11 @@ import (
 	"github.com/wayfern/wayfern/lab/driver"
 )
 
-var catchUpEntryCount = flag.Int("catch-up-entries", 665_000, "entries per keyspace of each source in BenchmarkCatchUp")
+var (
+	catchUpEntryCount    = flag.Int("catch-up-entries", 665_000, "entries per keyspace of each source in BenchmarkCatchUp")
+	catchUpProviderCount = flag.Int("catch-up-providers", 0, "small providers in BenchmarkCatchUp; 0 means one for 13.3 entries")
+	catchUpJoinerCount   = flag.Int("catch-up-joiners", 1, "servers that join at once in BenchmarkCatchUp; with several, none returns")
+)
 
 var callMetricPattern = regexp.MustCompile(`(?m)^wayfern_(call\w*_total\{.*request="(?:Reconcile|PullFilter|Intent|Store)".*\}) (\S+)$`)
 
@@ -51,7 +55,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		sources := getServers(b, network)
 		file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
 		storetest.RequireNoError(b, err)
-		history := newProductionHistory(file, *catchUpEntryCount)
+		history := newProductionHistory(file, *catchUpEntryCount, *catchUpProviderCount)
 		runDevnet("down")
 		for _, scheme := range schemes {
 			template := history.writeStore(b, scheme, keyspace.FullSet(), history.present)
@@ -61,21 +65,28 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 		runDevnet("up", "--ready-timeout=10m")
 
-		join := measureEvent(b, network, func() { runDevnet("add", "--servers=1", "--ready-timeout=10m") })
+		join := measureEvent(b, network, func() { runDevnet("add", fmt.Sprint("--servers=", *catchUpJoinerCount), "--ready-timeout=10m") })
 		servers := getServers(b, network)
 		joiner := servers[len(servers)-1]
 		var positions []keyspace.Position
 		for _, server := range servers {
 			positions = append(positions, server.PeerID.Position())
 		}
-		keys := keyspace.NewReplicaKeys(joiner.PeerID.Position(), positions)
-		copyCount := float64(history.checkEntryCounts(b, joiner, schemes, keys))
+		var keys keyspace.Set
+		var copyCount float64
+		for _, joined := range servers[len(sources):] {
+			keys = keyspace.NewReplicaKeys(joined.PeerID.Position(), positions)
+			copyCount += float64(history.checkEntryCounts(b, joined, schemes, keys, len(servers)-len(sources) == 1))
+		}
 		b.ReportMetric(copyCount, "join-copies")
 		b.ReportMetric(join.duration.Seconds(), "join-s")
 		b.ReportMetric(join.cpuSeconds*1e6/copyCount, "join-µs/copy")
-		b.ReportMetric(join.lastCPUSeconds*1e6/copyCount, "joiner-µs/copy")
 		b.ReportMetric(join.byteCount/copyCount, "join-B/copy")
-		reportMemory(b, devnet.Peers{joiner}, "VmHWM", "joiner-peak-RSS-MB")
+		if reportMemory(b, devnet.Peers{joiner}, "VmHWM", "joiner-peak-RSS-MB"); *catchUpJoinerCount > 1 {
+			runDevnet("down")
+			continue
+		}
+		b.ReportMetric(join.lastCPUSeconds*1e6/copyCount, "joiner-µs/copy")
 
 		runDevnet("stop", "--kill", joiner.Name)
 		removalTime := time.Now().Add(13 * time.Second)
@@ -84,7 +95,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 		time.Sleep(time.Until(removalTime))
 		comeback := measureEvent(b, network, func() { runDevnet("start", "--ready-timeout=10m", joiner.Name) })
-		history.checkEntryCounts(b, joiner, schemes, keys)
+		history.checkEntryCounts(b, joiner, schemes, keys, true)
 		b.ReportMetric(comeback.duration.Seconds(), "return-s")
 		b.ReportMetric(comeback.cpuSeconds, "return-CPU-s")
 		b.ReportMetric(comeback.lastCPUSeconds, "returner-CPU-s")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -37,10 +38,10 @@ type announcedClaim struct {
 	deadline  int64
 }
 
-func newProductionHistory(file *config.Network, entryCount int) *productionHistory {
+func newProductionHistory(file *config.Network, entryCount, smallProviderCount int) *productionHistory {
 	const renewalHourCount, refreshHourCount, serialStride = 22, 24, 150
 	production, network, now := storetest.NewProductionServer(nil, 0), file.ID, time.Now()
-	providerCount := storetest.LargeProviderCount + entryCount*production.SmallProviderCount/production.EntryCount
+	providerCount := storetest.LargeProviderCount + cmp.Or(smallProviderCount, entryCount*production.SmallProviderCount/production.EntryCount)
 	keys, leases, earlierLeases := make([]identity.Key, providerCount), make([]*record.Lease, providerCount), make([]*record.Lease, providerCount)
 	runInParallel(providerCount, func(index int) {
 		keys[index] = identity.GenerateKey()
@@ -140,11 +141,12 @@ func (h *productionHistory) writeStore(b *testing.B, scheme record.Scheme, keys 
 }
 
 // checkEntryCounts fails unless server has as many entries as are present in keys, and returns their number.
-func (h *productionHistory) checkEntryCounts(b *testing.B, server devnet.Peer, schemes []record.Scheme, keys keyspace.Set) (totalCount int) {
+// Without isExact it may have more, as a server does that was a replica of further keys while others joined.
+func (h *productionHistory) checkEntryCounts(b *testing.B, server devnet.Peer, schemes []record.Scheme, keys keyspace.Set, isExact bool) (totalCount int) {
 	counts, _ := getStoreFigures(b, devnet.Peers{server})
 	for _, scheme := range schemes {
 		expectedCount := len(h.listRecords(scheme, keys, h.present))
-		if count := counts[scheme.Version()][0]; count != expectedCount {
+		if count := counts[scheme.Version()][0]; count < expectedCount || isExact && count > expectedCount {
 			b.Fatalf("%s has %d entries in keyspace %d, expected %d", server.Name, count, scheme.Version(), expectedCount)
 		}
 		totalCount += expectedCount
