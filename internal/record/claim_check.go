@@ -22,7 +22,7 @@ func (v Validator) ParseRecords(batch *Batch, findLease func(index int) *Lease) 
 		if err != nil {
 			return nil, err
 		}
-		records[index] = Record{Position: position, Entry: *entry, Lease: lease, Deadline: batch.getDeadline(index)}
+		records[index] = Record{Position: position, Entry: *entry, Lease: lease, Deadline: min(batch.getDeadline(index), v.MaxDeadline)}
 	}
 	return records, nil
 }

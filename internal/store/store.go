@@ -84,6 +84,8 @@ type Records interface {
 	// writes only the leases. If those do not fit, it writes nothing. It returns
 	// the number of new entries.
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
+	// PutPage is Put without its hashing.
+	PutPage(writer identity.PeerID, page *Page) (int, error)
 	// Scan visits the records in bounds in ascending order of ID.
 	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
 	// ScanUnleased is Scan without a read of the leases, which takes most of its time with many providers.

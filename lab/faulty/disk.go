@@ -70,6 +70,14 @@ func (w *recordsWrapper) Put(writer identity.PeerID, records []record.Record, le
 	return newCount, err
 }
 
+func (w *recordsWrapper) PutPage(writer identity.PeerID, page *store.Page) (newCount int, err error) {
+	err = w.injector.runWrite(func() (err error) {
+		newCount, err = w.Records.PutPage(writer, page)
+		return err
+	})
+	return newCount, err
+}
+
 func (w *recordsWrapper) Delete(keys keyspace.Set) error {
 	return w.injector.runWrite(func() error { return w.Records.Delete(keys) })
 }

@@ -73,7 +73,9 @@ func (d *departure) startRound() {
 			}
 			finish()
 		})
-	}, func() { d.Router.AfterFunc(max(2*d.Router.GetHedgeDelay(), d.Router.Network.RenewInterval/4), d.startRound) })
+	}, func() {
+		d.Router.AfterFunc(max(2*d.Router.GetHedgeDelay(), d.Router.Network.RenewInterval/4), d.startRound)
+	})
 }
 
 // isComplete reports whether Q of replicas cover each key that has as many.

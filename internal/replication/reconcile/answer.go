@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"math"
-	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -19,11 +18,10 @@ type answer struct {
 
 	differences []wire.Difference
 	isMissing   []bool
-	// page has more than pageSize records if the reply is truncated.
+	// page, or else stream, has more than pageSize records if the reply is truncated.
 	page     []record.Record
+	stream   streamBuilder
 	pageSize int
-	// leaseSymbols has that of each record of a streamed page. Those have the form of wire.LeaseReferences.
-	leaseSymbols []uint64
 	// selectors are those of the request. selectedEntries match one, and leaseUsers has an entry for each lease that does.
 	selectors, selectedLeases   sketch.Set
 	selectedEntries, leaseUsers []store.IndexEntry
@@ -31,7 +29,7 @@ type answer struct {
 
 // answerParts compares the parts of request with the local records. It blocks.
 func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, reply *wire.ReconcileReply) (err error) {
-	a := &answer{local: local, namer: newNamer(request.Salt), request: request, pageSize: pageSize}
+	a := &answer{stream: streamBuilder{filter: rc.Records.GetFilter()}, local: local, namer: newNamer(request.Salt), request: request, pageSize: pageSize}
 	if request.PageLimit != nil {
 		a.pageSize = min(max(request.PageLimit.RecordCount, minPageSize), getMaxPageSize(request.IsStream))
 	}
@@ -44,26 +42,28 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 		switch {
 		case !part.IsListed:
 			err = a.compareDigest(index, part)
-		case len(a.page) <= a.pageSize: // otherwise the caller lists the remaining parts again
+		case !a.isTruncated(): // otherwise the caller lists the remaining parts again
 			err = a.compareListed(part)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	reply.Differences, reply.Missing, reply.IsTruncated = a.differences, wire.PackBits(a.isMissing), len(a.page) > a.pageSize
+	reply.Differences, reply.Missing, reply.IsTruncated = a.differences, wire.PackBits(a.isMissing), a.isTruncated()
 	var leases []*record.Lease
 	if a.page = a.page[:min(len(a.page), a.pageSize)]; request.Selection != nil {
 		leases, reply.IsTruncated, err = a.readSelected()
 	}
 	if rc.FillDeadlines(a.page); request.IsStream && request.Selection == nil {
-		reply.Batch, reply.References = record.NewUnleasedBatch(a.page), newLeaseReferences(a.leaseSymbols[:len(a.page)])
+		reply.Batch, reply.References = a.stream.finish(a.pageSize)
 	} else {
 		reply.Batch = record.NewUnleasedBatch(a.page)
 		reply.Batch.Leases = record.CollectLeases(a.page, leases...)
 	}
 	return err
 }
+
+func (a *answer) isTruncated() bool { return len(a.page)+len(a.stream.leaseSymbols) > a.pageSize }
 
 func (a *answer) compareDigest(index int, part wire.Part) error {
 	local, err := a.local.takeInventory(part.Range, a.namer, 0)
@@ -143,13 +143,12 @@ func (a *answer) compareListed(part wire.Part) error {
 			return len(a.page) <= a.pageSize
 		})
 	}
-	a.page, a.leaseSymbols = slices.Grow(a.page, a.pageSize+1-len(a.page)), slices.Grow(a.leaseSymbols, a.pageSize+1-len(a.page))
+	a.stream.reserve(a.pageSize + 1)
 	return a.local.scanUnleased(part.Range, func(r *store.UnleasedRecord) bool {
 		if !isCurrent(&r.Position, r.ComputeFingerprint) {
-			r.Entry.Claim.Serial -= r.FirstSerial
-			a.page, a.leaseSymbols = append(a.page, r.Record), append(a.leaseSymbols, a.namer.nameLease(&r.LeaseDigest))
+			a.stream.add(r, a.namer.nameLease(&r.LeaseDigest))
 		}
-		return len(a.page) <= a.pageSize
+		return !a.isTruncated()
 	})
 }
 

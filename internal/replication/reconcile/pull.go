@@ -17,6 +17,8 @@ const maxVerifiedCount = 2048
 // pulledPage is the records of one reply, and the result of storing them.
 type pulledPage struct {
 	records []record.Record
+	// page has the records of a streamed page with their hashes, and is nil for any other.
+	page *store.Page
 	// leases has those of a selective round, which need no entry.
 	leases []*record.Lease
 	// selected is nil unless the round is selective, and then has its symbols.
@@ -112,15 +114,21 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 	}
 	var names []wire.EntryName
 	var lateDefect, lateLeaseDefect error
-	s.offload(func() error {
+	s.offload(func() (err error) {
 		verify()
 		valid, invalid := record.PartitionRecords(pulled.records, pulled.invalidIndexes)
 		for i := range invalid {
 			names = append(names, wire.EntryName{Offset: record.GetOffset(invalid[i].Position), Fingerprint: invalid[i].ComputeFingerprint()})
 		}
-		pulled.records, lateDefect = validator.RemoveLate(valid)
-		pulled.leases, lateLeaseDefect = validator.RemoveLateLeases(pulled.leases)
-		return s.PutCopies(writer, pulled.records, pulled.leases, validator.Validator)
+		page := pulled.page
+		if pulled.records = valid; page == nil || len(invalid) > 0 || slices.ContainsFunc(page.Leases, func(lease store.DigestedLease) bool { return validator.IsLate(lease.Lease) }) {
+			pulled.records, lateDefect = validator.RemoveLate(valid)
+			pulled.leases, lateLeaseDefect = validator.RemoveLateLeases(pulled.leases)
+			if page, err = store.NewPage(pulled.records, pulled.leases); err != nil {
+				return err
+			}
+		}
+		return s.PutCopies(writer, page, validator.Validator)
 	}, func() {
 		s.traffic.RecordCount += int64(pulled.entryCount)
 		s.Outcome.PulledCount, s.defect = s.Outcome.PulledCount+max(len(pulled.records), len(pulled.leases)), cmp.Or(s.defect, lateDefect, lateLeaseDefect)

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -23,24 +23,25 @@ const (
 )
 
 // leaseDictionary has the leases that the streams from all sources have brought, so that each travels
-// and is verified once. The sources keep no state: they name a lease by its symbol under salt.
+// and is checked once. The sources keep no state: they name a lease by its symbol under salt.
 type leaseDictionary struct {
 	salt   uint64
-	leases map[uint64]knownLease
+	leases map[uint64]*knownLease
 	size   int
 	// requestEnds has, for each lease that a page is fetching, the uptime until which the others wait for it.
 	requestEnds map[uint64]time.Duration
 	waiters     []*host.Timer
 }
 
-// knownLease is a verified lease, or else the zero value.
+// knownLease is a lease that a source has sent.
 type knownLease struct {
-	*record.Lease
-	digest record.LeaseDigest
+	store.DigestedLease
+	// isAuthentic means that this server has verified it, or that F witnesses have shown it. Only the event loop uses it.
+	isAuthentic bool
 }
 
-func (d *leaseDictionary) add(symbol uint64, lease knownLease) {
-	if size := d.size + leaseOverhead + codec.GetSize(lease.Lease); size <= maxDictionarySize && d.leases[symbol].Lease == nil {
+func (d *leaseDictionary) add(symbol uint64, lease *knownLease) {
+	if size := d.size + leaseOverhead + lease.Size; size <= maxDictionarySize && d.leases[symbol] == nil {
 		d.leases[symbol], d.size = lease, size
 	}
 }
@@ -55,7 +56,7 @@ type streams struct {
 // useStreams keeps the state of the streams for another streamStateTimeout.
 func (rc *Reconciler) useStreams() {
 	if rc.streams.dictionary == nil {
-		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]knownLease{}, requestEnds: map[uint64]time.Duration{}}
+		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]*knownLease{}, requestEnds: map[uint64]time.Duration{}}
 	}
 	rc.streams.useTime = rc.Router.Uptime()
 	rc.streamTimer.Schedule(streamStateTimeout)
@@ -69,27 +70,13 @@ func (rc *Reconciler) releaseStreams() {
 	}
 }
 
-// newLeaseReferences takes the symbol of each entry's lease.
-func newLeaseReferences(symbols []uint64) *wire.LeaseReferences {
-	references, indexes := &wire.LeaseReferences{Indexes: make([]int, len(symbols))}, make(map[uint64]int, len(symbols)/2)
-	for i, symbol := range symbols {
-		index, exists := indexes[symbol]
-		if !exists {
-			index, references.Symbols = len(references.Symbols), append(references.Symbols, symbol)
-			indexes[symbol] = index
-		}
-		references.Indexes[i] = index
-	}
-	return references
-}
-
 // streamedPage is a reply to a round with isStream, on its way to the store.
 type streamedPage struct {
 	session *Session
 	round   *round
 	reply   *wire.ReconcileReply
-	// leases has an element for each symbol of the references, which is zero until it is known.
-	leases []knownLease
+	// leases has an element for each symbol of the references, which is nil until it is known.
+	leases []*knownLease
 	// maxWaitEnd is the uptime from which the page fetches even the leases that others are fetching.
 	maxWaitEnd time.Duration
 	done       func(*pulledPage)
@@ -108,7 +95,7 @@ func (s *Session) pullStreamed(r *round, reply *wire.ReconcileReply, done func(*
 		return
 	}
 	s.useStreams()
-	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]knownLease, len(reply.References.Symbols)), done: done}
+	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]*knownLease, len(reply.References.Symbols)), done: done}
 	page.maxWaitEnd = s.Router.Uptime() + s.getReleaseDelay()
 	page.fetchLeases()
 }
@@ -120,11 +107,11 @@ func (p *streamedPage) fetchLeases() {
 	fetch.salt, fetch.namer, fetch.cutoff, fetch.isSelective = p.round.salt, p.round.namer, p.round.cutoff, true
 	indexes, selected, waitEnd := map[uint64]int{}, []uint64(nil), now
 	for index, symbol := range p.reply.References.Symbols {
-		if p.leases[index].Lease == nil {
+		if p.leases[index] == nil {
 			p.leases[index] = dictionary.leases[symbol]
 		}
 		switch {
-		case p.leases[index].Lease != nil || len(selected) == fetch.pageSize:
+		case p.leases[index] != nil || len(selected) == fetch.pageSize:
 		case dictionary.requestEnds[symbol] > now && now < p.maxWaitEnd:
 			waitEnd = p.maxWaitEnd
 		default:
@@ -149,20 +136,21 @@ func (p *streamedPage) fetchLeases() {
 	}
 }
 
-// addLeases verifies received. indexes has the index in p.leases of each symbol that was asked for.
+// addLeases takes received, whose signatures are checked with the page. indexes has the index in p.leases of each symbol that was asked for.
 func (p *streamedPage) addLeases(received []*record.Lease, indexes map[uint64]int) {
-	validator, dictionary, known := p.session.NewCopyValidator(), p.round.dictionary, make([]knownLease, len(received))
+	dictionary, known := p.round.dictionary, make([]knownLease, len(received))
 	p.session.offload(func() error {
 		for i, lease := range received {
-			known[i] = knownLease{lease, lease.ComputeDigest()}
+			known[i].DigestedLease = store.NewDigestedLease(lease)
 		}
-		return validator.ValidateLeases(received)
+		return nil
 	}, func() {
 		for symbol := range indexes {
 			delete(dictionary.requestEnds, symbol)
 		}
-		for _, lease := range known {
-			symbol := p.round.namer.nameLease(&lease.digest)
+		for i := range known {
+			lease := &known[i]
+			symbol := p.round.namer.nameLease(&lease.Digest)
 			if index, isAsked := indexes[symbol]; isAsked && len(lease.Serials) > 0 {
 				p.leases[index] = lease
 				dictionary.add(symbol, lease)
@@ -193,7 +181,7 @@ func (p *streamedPage) getBounds() record.Range {
 func (p *streamedPage) parse() {
 	s, indexes, pulled := p.session, p.reply.References.Indexes, &pulledPage{}
 	// A renewal may have replaced a lease since the page was read.
-	if count := slices.IndexFunc(indexes, func(index int) bool { return p.leases[index].Lease == nil }); count >= 0 {
+	if count := slices.IndexFunc(indexes, func(index int) bool { return p.leases[index] == nil }); count >= 0 {
 		if indexes, pulled.isCut = indexes[:count], true; !s.proceed(s.countRepeat()) {
 			return
 		}
@@ -206,8 +194,49 @@ func (p *streamedPage) parse() {
 			claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}
 		}
 		pulled.records, err = validator.ParseRecords(&batch, func(i int) *record.Lease { return p.leases[indexes[i]].Lease })
+		pulled.page = p.newStorePage(pulled.records)
 		return cmp.Or(err, pulled.checkOrder(p.round))
 	}, func() { p.store(pulled) })
+}
+
+// newStorePage returns the page of records, which are the first entries of the reply. It replaces p.leases by those of that page.
+func (p *streamedPage) newStorePage(records []record.Record) *store.Page {
+	page := &store.Page{Records: records, Fingerprints: make([]uint64, len(records)), LeaseIndexes: make([]int, len(records)), Leases: make([]store.DigestedLease, 0, len(p.leases))}
+	usedLeases, leaseCounts := make([]*knownLease, 0, len(p.leases)), make([]int, len(p.leases))
+	for i := range records {
+		index := p.reply.References.Indexes[i]
+		if leaseCounts[index] == 0 {
+			usedLeases, page.Leases = append(usedLeases, p.leases[index]), append(page.Leases, p.leases[index].DigestedLease)
+			leaseCounts[index] = len(usedLeases)
+		}
+		page.Fingerprints[i], page.LeaseIndexes[i] = records[i].ComputeFingerprint(), leaseCounts[index]-1
+	}
+	p.leases = usedLeases
+	return page
+}
+
+// checkLeases verifies the leases of the page that neither its witnesses nor an earlier page have shown to be authentic, and then runs next.
+func (p *streamedPage) checkLeases(isConfirmed func(index int) bool, next func()) {
+	var doubted []*knownLease
+	for index, lease := range p.leases {
+		if lease.isAuthentic = lease.isAuthentic || isConfirmed(index); !lease.isAuthentic {
+			doubted = append(doubted, lease)
+		}
+	}
+	if doubted = doubted[:min(len(doubted), maxVerifiedCount/2)]; len(doubted) == 0 {
+		next()
+		return
+	}
+	validator, leases := p.session.NewCopyValidator(), make([]*record.Lease, len(doubted))
+	for i, lease := range doubted {
+		leases[i] = lease.Lease
+	}
+	p.session.offload(func() error { return validator.ValidateLeases(leases) }, func() {
+		for _, lease := range doubted {
+			lease.isAuthentic = true
+		}
+		p.checkLeases(isConfirmed, next)
+	})
 }
 
 // store follows that of the previous page.
@@ -222,14 +251,14 @@ func (p *streamedPage) store(pulled *pulledPage) {
 		bounds, storing := p.round.parts[0].Range.Intersect(record.NewOffsetRange(0, getOffset(pulled.last[:]))), &storingPage{}
 		s.storing = storing
 		s.lockPage(bounds)
-		getDigest := func(i int) record.LeaseDigest { return p.leases[p.reply.References.Indexes[i]].digest }
-		s.confirmPage(p.round, bounds, pulled.records, getDigest, func(doubted []int) {
-			s.storePage(pulled, doubted, func(*pulledPage) {
-				s.storing = nil
-				if s.unlockPage(); storing.next != nil {
-					storing.next()
-				}
-			})
+		finish := func(*pulledPage) {
+			s.storing = nil
+			if s.unlockPage(); storing.next != nil {
+				storing.next()
+			}
+		}
+		s.confirmPage(p.round, bounds, pulled.page, func(c *confirmation) {
+			p.checkLeases(c.isLeaseConfirmed, func() { s.storePage(pulled, c.listDoubted(), finish) })
 		})
 	}
 	p.done(&pulledPage{entryCount: pulled.entryCount, last: pulled.last, isCut: pulled.isCut})

@@ -53,36 +53,38 @@ func (s *Session) addWitness() {
 	}
 }
 
-// confirmation counts, for each entry of a streamed page, the other sources that show its fingerprint. With F of
-// them a correct server holds the entry, so it has been verified or its own provider has written it. This precedes
+// confirmation counts, for each entry and lease of a streamed page, the other sources that show its symbol. With F of
+// them a correct server holds it, so it has been verified, or is an entry that its own provider has written. This precedes
 // the write, so a store never holds another party's invalid entry, and a crash leaves nothing to verify.
 type confirmation struct {
 	session *Session
 	// request is without its keys and parts. Its salt is drawn after the page has arrived.
 	request wire.Reconcile
 	bounds  record.Range
-	records []record.Record
-	// batch describes records, and then the local entries in bounds. It has a lease for each.
-	batch         *store.FingerprintBatch
-	witnessCounts []int
-	neededCount   int
+	page    *store.Page
+	// batch describes the records of page, and then the local entries in bounds. It has a lease for each.
+	batch *store.FingerprintBatch
+	// witnessCounts has an element for each record, and leaseWitnessCounts for each lease of page.
+	witnessCounts, leaseWitnessCounts []int
+	neededCount                       int
 	// unasked is the witnesses in order of preference, and confirmedKeys has the keys of each that has not failed.
 	unasked       []*witness
 	confirmedKeys []keyspace.Set
 	waveCount     int
-	done          func(doubted []int)
+	done          func(*confirmation)
 }
 
-// confirmPage passes done the indexes of the records whose claims need verification. They are a reply to r, in bounds.
-func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Record, getLeaseDigest func(index int) record.LeaseDigest, done func(doubted []int)) {
+// confirmPage passes done the confirmation of page, which is a reply to r, in bounds.
+func (s *Session) confirmPage(r *round, bounds record.Range, page *store.Page, done func(*confirmation)) {
+	records := page.Records
 	c := &confirmation{
-		session: s, bounds: bounds, records: records, witnessCounts: make([]int, len(records)), done: done,
+		session: s, bounds: bounds, page: page, witnessCounts: make([]int, len(records)), leaseWitnessCounts: make([]int, len(page.Leases)), done: done,
 		request:     wire.Reconcile{Cutoff: r.cutoff, Salt: s.Router.Random().Uint64(), Purpose: s.purpose},
 		neededCount: s.Router.Network.GetQuorums().GetSourceQuorum() - 1,
 		unasked:     slices.DeleteFunc(slices.Clone(s.streams.witnesses), func(w *witness) bool { return w.endpoint.ID == s.Server.ID }),
 	}
-	if len(c.records) < minConfirmedCount || len(c.unasked) < c.neededCount {
-		done(c.listDoubted())
+	if len(records) < minConfirmedCount || len(c.unasked) < c.neededCount {
+		done(c)
 		return
 	}
 	s.Router.Random().Shuffle(len(c.unasked), func(i, j int) { c.unasked[i], c.unasked[j] = c.unasked[j], c.unasked[i] })
@@ -91,7 +93,7 @@ func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Re
 		capacity := len(records) + len(r.locals[0].entries)
 		c.batch = &store.FingerprintBatch{Offsets: make([]uint64, 0, capacity), Fingerprints: make([]uint64, 0, capacity), Leases: make([]store.IndexedLease, 0, capacity)}
 		for i := range records {
-			c.addEntry(record.GetOffset(records[i].Position), records[i].ComputeFingerprint(), getLeaseDigest(i))
+			c.addEntry(record.GetOffset(records[i].Position), page.Fingerprints[i], page.Leases[page.LeaseIndexes[i]].Digest)
 		}
 		c.addListed(r.locals[0].entries)
 		return nil
@@ -110,7 +112,7 @@ func (c *confirmation) addListed(listed []store.IndexEntry) {
 	}
 	var fingerprints sketch.Set
 	fingerprints.AddAll(c.batch.Fingerprints)
-	lastOffset := c.batch.Offsets[len(c.records)-1]
+	lastOffset := c.batch.Offsets[len(c.page.Records)-1]
 	for _, entry := range listed {
 		if entry.Offset <= lastOffset && !fingerprints.Contains(entry.Fingerprint) {
 			c.addEntry(entry.Offset, entry.Fingerprint, entry.LeaseDigest)
@@ -118,6 +120,11 @@ func (c *confirmation) addListed(listed []store.IndexEntry) {
 	}
 }
 
+func (c *confirmation) isLeaseConfirmed(index int) bool {
+	return c.leaseWitnessCounts[index] >= c.neededCount
+}
+
+// listDoubted returns the indexes of the records whose claims need verification.
 func (c *confirmation) listDoubted() (indexes []int) {
 	for index, count := range c.witnessCounts {
 		if count < c.neededCount {
@@ -131,10 +138,10 @@ func (c *confirmation) listDoubted() (indexes []int) {
 func (c *confirmation) askWitnesses() {
 	s, doubted := c.session, c.listDoubted()
 	if c.waveCount++; len(doubted) < minConfirmedCount || c.waveCount > maxWaveCount {
-		c.done(doubted)
+		c.done(c)
 		return
 	}
-	first, last := c.records[0].Position, c.records[len(c.records)-1].Position
+	first, last := c.page.Records[0].Position, c.page.Records[len(c.page.Records)-1].Position
 	pageKeys := s.Local.Keys.Intersect(keyspace.NewPrefix(first, min(first.CountCommonBits(&last), 8*offsetSize)).Set())
 	overlay := keyspace.NewOverlay(MaxCombinedNodeCount)
 	overlay.TryAdd(c.confirmedKeys...) // the previous wave has checked these
@@ -149,7 +156,7 @@ func (c *confirmation) askWitnesses() {
 		return true
 	})
 	if askedKeys = askedKeys[len(c.confirmedKeys):]; len(asked) == 0 {
-		c.done(doubted)
+		c.done(c)
 		return
 	}
 	statements := make([]statement, len(asked))
@@ -181,16 +188,16 @@ type statement struct {
 
 // newStatement blocks.
 func (c *confirmation) newStatement(keys keyspace.Set) statement {
-	local, indexes := acquireInventory(newNamer(c.request.Salt), 2*len(c.batch.Offsets)), make([]int, 0, len(c.records))
+	local, indexes := acquireInventory(newNamer(c.request.Salt), 2*len(c.batch.Offsets)), make([]int, 0, len(c.page.Records))
 	defer local.release()
 	addEntries := func(first, end int) {
 		local.addBatch(&store.FingerprintBatch{Offsets: c.batch.Offsets[first:end], Fingerprints: c.batch.Fingerprints[first:end], Leases: c.batch.Leases[first:end]})
-		for index := first; index < min(end, len(c.records)); index++ {
+		for index := first; index < min(end, len(c.page.Records)); index++ {
 			indexes = append(indexes, index)
 		}
 	}
 	// The records and the local entries each ascend.
-	for _, run := range [][2]int{{0, len(c.records)}, {len(c.records), len(c.batch.Offsets)}} {
+	for _, run := range [][2]int{{0, len(c.page.Records)}, {len(c.page.Records), len(c.batch.Offsets)}} {
 		offsets := c.batch.Offsets[:run[1]]
 		for selected := range keys.ScanWordRanges(0, math.MaxUint64, 8*offsetSize) {
 			first, _ := slices.BinarySearch(offsets[run[0]:], selected.First)
@@ -216,15 +223,20 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 	s, request := c.session, c.request
 	request.Context, request.Credential = s.Router.Directory.NewContext(s.Version, s.View, nil), w.credential
 	request.Keys, request.Parts = stated.keys, []wire.Part{{Range: c.bounds, Digest: stated.digest, CellCount: cellCount}}
-	// confirm counts all entries but those with a symbol in absent.
-	confirm := func(absent []uint64) {
+	// confirm counts all entries but those with a symbol in absent, and their leases likewise if areLeasesCompared.
+	confirm := func(absent []uint64, areLeasesCompared bool) {
 		var absentSet sketch.Set
 		absentSet.AddAll(absent)
-		n, confirmedCount := newNamer(request.Salt), 0
+		n, confirmedCount, isCounted := newNamer(request.Salt), 0, make([]bool, len(c.page.Leases))
 		for _, index := range stated.indexes {
 			if len(absent) == 0 || !absentSet.Contains(n.nameFingerprint(c.batch.Offsets[index], c.batch.Fingerprints[index])) {
 				c.witnessCounts[index]++
 				confirmedCount++
+			}
+			if leaseIndex := c.page.LeaseIndexes[index]; areLeasesCompared && !isCounted[leaseIndex] {
+				if isCounted[leaseIndex] = true; len(absent) == 0 || !absentSet.Contains(n.nameLease(&c.page.Leases[leaseIndex].Digest)) {
+					c.leaseWitnessCounts[leaseIndex]++
+				}
 			}
 		}
 		done(confirmedCount)
@@ -236,13 +248,21 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 			return
 		}
 		s.traffic.addMessage(reply)
-		if len(reply.Differences) == 0 || reply.Differences[0].Digest.Entries == stated.digest.Entries {
-			confirm(nil)
+		if len(reply.Differences) == 0 {
+			confirm(nil, true)
 			return
 		}
 		reported := &reply.Differences[0]
+		areEntriesEqual := reported.Digest.Entries == stated.digest.Entries
+		confirmUndecoded := func() {
+			if areEntriesEqual {
+				confirm(nil, false)
+			} else {
+				done(0)
+			}
+		}
 		if reported.Sketch == nil {
-			done(0)
+			confirmUndecoded()
 			return
 		}
 		var decoded *sketch.Difference
@@ -250,11 +270,11 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 		s.Budget.Offload(func() { decoded, estimatedCount = reported.Sketch.Subtract(stated.symbols) }, func() {
 			switch neededCount := sketch.GetCellCount(maxRemoteCount, estimatedCount*3/2); {
 			case decoded != nil:
-				confirm(decoded.LocalOnly)
-			case cellCount == sketch.MinCellCount && neededCount > cellCount && neededCount <= min(len(stated.indexes), sketch.MaxCellCount):
+				confirm(decoded.LocalOnly, true)
+			case !areEntriesEqual && cellCount == sketch.MinCellCount && neededCount > cellCount && neededCount <= min(len(stated.indexes), sketch.MaxCellCount):
 				c.askWitness(w, stated, neededCount, done)
 			default:
-				done(0)
+				confirmUndecoded()
 			}
 		})
 	})

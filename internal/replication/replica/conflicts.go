@@ -9,17 +9,17 @@ import (
 	"github.com/wayfern/wayfern/internal/store"
 )
 
-// PutCopies is Records.Put for records of other holders. Where one has the ID of a stored entry with another
+// PutCopies is Records.PutPage for records of other holders. Where one has the ID of a stored entry with another
 // fingerprint, it verifies both, so an invalid claim never displaces a valid one. It blocks.
-func (rp *Replica) PutCopies(writer identity.PeerID, records []record.Record, leases []*record.Lease, validator record.Validator) error {
-	if len(records)+len(leases) == 0 {
+func (rp *Replica) PutCopies(writer identity.PeerID, page *store.Page, validator record.Validator) error {
+	if len(page.Leases) == 0 {
 		return nil
 	}
-	addedCount, err := rp.Records.Put(writer, records, leases)
-	if err != nil || addedCount == len(records) {
+	addedCount, err := rp.Records.PutPage(writer, page)
+	if err != nil || addedCount == len(page.Records) {
 		return err
 	}
-	return rp.SettleConflicts(records, validator)
+	return rp.SettleConflicts(page.Records, validator)
 }
 
 // SettleConflicts follows a Put of records. Of two valid claims, which only their provider can make, the one with

@@ -41,19 +41,22 @@ func (rp *Replica) NewCopyValidator() CopyValidator {
 
 // RemoveLate removes the records whose leases no holder can have accepted, and describes the first.
 func (v CopyValidator) RemoveLate(records []record.Record) (remaining []record.Record, defect error) {
-	remaining = slices.DeleteFunc(records, func(r record.Record) bool { return v.isLate(r.Lease, &defect) })
+	remaining = slices.DeleteFunc(records, func(r record.Record) bool { return v.noteLate(r.Lease, &defect) })
 	return remaining, defect
 }
 
 // RemoveLateLeases is RemoveLate for leases alone.
 func (v CopyValidator) RemoveLateLeases(leases []*record.Lease) (remaining []*record.Lease, defect error) {
-	remaining = slices.DeleteFunc(leases, func(lease *record.Lease) bool { return v.isLate(lease, &defect) })
+	remaining = slices.DeleteFunc(leases, func(lease *record.Lease) bool { return v.noteLate(lease, &defect) })
 	return remaining, defect
 }
 
-// isLate describes a late lease in defect, unless that is set.
-func (v CopyValidator) isLate(lease *record.Lease, defect *error) bool {
-	isLate := lease.Expiry > v.maxExpiry
+// IsLate reports whether no holder can have accepted lease.
+func (v CopyValidator) IsLate(lease *record.Lease) bool { return lease.Expiry > v.maxExpiry }
+
+// noteLate is IsLate, and describes a late lease in defect, unless that is set.
+func (v CopyValidator) noteLate(lease *record.Lease, defect *error) bool {
+	isLate := v.IsLate(lease)
 	if isLate && *defect == nil {
 		*defect = fmt.Errorf("provider %s: %w", lease.Provider, record.ErrExpiryTooLate)
 	}
@@ -61,7 +64,7 @@ func (v CopyValidator) isLate(lease *record.Lease, defect *error) bool {
 }
 
 // ParseCopies returns the records of batch, without a check of their claims or for late leases. Every
-// holder verifies every lease and the form of every entry, so a failure proves the sender faulty.
+// holder has checked every lease and the form of every entry, so a failure proves the sender faulty.
 func (v CopyValidator) ParseCopies(batch *record.Batch) ([]record.Record, error) {
 	if err := v.ValidateLeases(batch.Leases); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 const (
@@ -42,10 +43,19 @@ func (b *bulkState) stopTimer() {
 	}
 }
 
-// Put implements store.Records. Once a bulk load has added half of the entries,
-// the store is compacted to one level, so that a read loads one block.
+// Put implements store.Records.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
-	addedCount, err := r.Records.Put(writer, records, leases)
+	return r.countBulkLoad(r.Records.Put(writer, records, leases))
+}
+
+// PutPage implements store.Records.
+func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error) {
+	return r.countBulkLoad(r.Records.PutPage(writer, page))
+}
+
+// countBulkLoad returns its arguments, which are the results of a Put. Once a bulk load has added
+// half of the entries, the store is compacted to one level, so that a read loads one block.
+func (r *Records) countBulkLoad(addedCount int, err error) (int, error) {
 	if addedCount < minBulkPutSize {
 		return addedCount, err
 	}

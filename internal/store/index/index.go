@@ -46,7 +46,12 @@ type Key struct {
 type Addition struct {
 	Key
 	Lease Lease
+	// LikelyGroup saves a search if it is right, and may be 0.
+	LikelyGroup GroupNumber
 }
+
+// GroupNumber names the entries of a provider with one lease, until none is left.
+type GroupNumber uint32
 
 // Segment is consecutive serials with the same preferred lease.
 type Segment struct {
@@ -148,7 +153,7 @@ func (x *Index) add(additions []Addition) {
 	for i := range additions {
 		added := &additions[i]
 		g := newGroup(added.Provider, added.Serial, added.Lease)
-		groupNumber = x.leases.acquire(&g, groupNumber)
+		groupNumber = x.leases.acquire(&g, cmp.Or(uint32(added.LikelyGroup), groupNumber))
 		x.entries.Insert(x.seek(&added.Key), added.Offset, entry{added.Fingerprint, groupNumber, uint32(added.Serial)})
 		x.providers.add(hashProvider(added.Provider), added.Offset, added.Serial)
 	}

@@ -40,7 +40,7 @@ func TestProvidersKeepTheirEntriesWhileTheyGrowLargeAndShrink(t *testing.T) {
 			if key.Offset += random.Uint64N(2); random.IntN(10) == 0 {
 				key.Provider[0] = providerCount
 			}
-			stored, change.Additions = append(stored, key), append(change.Additions, Addition{key, NoLease})
+			stored, change.Additions = append(stored, key), append(change.Additions, Addition{Key: key, Lease: NoLease})
 		}
 		if x.Apply(&change); step%10 == 9 {
 			x = &Index{}
@@ -74,7 +74,7 @@ func TestLargeProviderGetsTheLeasesOfItsLatestSerials(t *testing.T) {
 	x, provider, getLease := &Index{}, record.ProviderKey{1}, func(expiry uint64) Lease { return Lease{Expiry: int64(expiry), Location: LocationRow} }
 	for serial := range uint64(2 * minLargeCount) {
 		key := Key{Offset: serial << 40, Provider: provider, Serial: serial}
-		x.Apply(&Change{Additions: []Addition{{key, getLease(0)}}})
+		x.Apply(&Change{Additions: []Addition{{Key: key, Lease: getLease(0)}}})
 		for first := serial + 1; first >= max(serial, 1); first-- { // ahead of the last entry, and then from it
 			span := record.SerialRange{First: first, Last: math.MaxUint64}
 			x.Apply(&Change{Leases: []LeaseChange{{provider, span, []Segment{{span, getLease(first)}}, &span.First}}})

@@ -33,13 +33,18 @@ func (x *Index) HasProviderAt(offset uint64, provider record.ProviderKey) bool {
 	return g != nil
 }
 
-// HasLease reports whether provider has an entry with lease whose serial shares its upper half with serial.
-func (x *Index) HasLease(provider record.ProviderKey, serial uint64, lease Lease) bool {
+// FindLocation returns the location of lease, whose own is ignored, and the group of the entries that have it. It
+// returns LocationNone unless provider has such an entry whose serial shares its upper half with the lease's first.
+func (x *Index) FindLocation(provider record.ProviderKey, lease Lease) (Location, GroupNumber) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	g := newGroup(provider, serial, lease)
-	_, _, exists := x.leases.seek(&g)
-	return exists
+	for _, lease.Location = range [...]Location{LocationOwnRow, LocationRow, LocationShared} {
+		g := newGroup(provider, lease.FirstSerial, lease)
+		if c, _, exists := x.leases.seek(&g); exists {
+			return lease.Location, GroupNumber(*c.GetValue())
+		}
+	}
+	return LocationNone, 0
 }
 
 // HasOrphans reports whether an entry has NoLease.

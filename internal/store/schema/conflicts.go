@@ -10,13 +10,13 @@ import (
 
 // Replace implements store.Records.
 func (r *Records) Replace(records []record.Record) error {
-	entries, err := newPendingEntries(records)
+	page, err := store.NewPage(records, nil)
 	if err != nil {
 		return err
 	}
 	defer r.rankings.invalidate()
 	_, err = r.update(func(t *transaction) {
-		for _, entry := range sortEntries(entries) {
+		for _, entry := range sortEntries(newPendingEntries(page)) {
 			key := appendEntryKey(nil, &entry.id)
 			data, exists := t.Get(key)
 			if !exists {

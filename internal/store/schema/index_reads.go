@@ -23,17 +23,11 @@ const maxSkippedEntryCount = 32
 
 // HasLease implements store.Records.
 func (r *Records) HasLease(lease *record.Lease) bool {
-	return len(lease.Serials) > 0 && findLocation(&r.indexed.index, &storedLease{Lease: *lease, digest: lease.ComputeDigest()}) != index.LocationNone
-}
-
-// findLocation returns LocationNone for a lease that no entry of indexed has, and may for another.
-func findLocation(indexed *index.Index, lease *storedLease) index.Location {
-	for _, location := range []index.Location{index.LocationOwnRow, index.LocationRow, index.LocationShared} {
-		if indexed.HasLease(record.NewProviderKey(lease.Provider), lease.Serials[0].First, lease.describe(location)) {
-			return location
-		}
+	if len(lease.Serials) == 0 {
+		return false
 	}
-	return index.LocationNone
+	location, _ := r.indexed.index.FindLocation(record.NewProviderKey(lease.Provider), describeLease(lease, lease.ComputeDigest(), index.LocationNone))
+	return location != index.LocationNone
 }
 
 // ListDoubtfulClaims implements store.Records.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/index"
 )
 
@@ -29,52 +29,47 @@ func (edit *leaseEdit) getGrowth() (growth int) {
 
 // offeredLease is a lease of a Put.
 type offeredLease struct {
-	storedLease
-	// location is set by planLeaseEdits, to the result of transaction.findLocation.
-	location index.Location
+	*store.DigestedLease
+	provider providerKey
+	// groupUnlocatedLeases sets group and the Location of described, to the results of transaction.findLocation.
+	described index.Lease
+	group     index.GroupNumber
 }
 
-// groupLeases returns the leases of a Put by provider, in ascending order of their keys. It sets the lease of each of entries.
-func groupLeases(entries []pendingEntry, leases []*record.Lease) (groups [][]*offeredLease) {
-	var all []*offeredLease
-	var buffer []byte
-	offers := map[*record.Lease]*offeredLease{}
-	addLease := func(lease *record.Lease) *offeredLease {
-		offered := offers[lease]
-		if offered == nil && lease != nil && len(lease.Serials) > 0 {
-			offered, buffer = &offeredLease{storedLease: storedLease{Lease: *lease}}, codec.Append(buffer[:0], lease)
-			offered.setEncoding(buffer)
-			all, offers[lease] = append(all, offered), offered
+func newOfferedLeases(leases []store.DigestedLease) []offeredLease {
+	offers := make([]offeredLease, len(leases))
+	for i := range leases {
+		offers[i] = offeredLease{DigestedLease: &leases[i], provider: record.NewProviderKey(leases[i].Provider), described: describeLease(leases[i].Lease, leases[i].Digest, index.LocationNone)}
+	}
+	return offers
+}
+
+func (offer *offeredLease) newStoredLease() *storedLease {
+	return &storedLease{Lease: *offer.Lease, digest: offer.Digest, encodedSize: offer.Size}
+}
+
+// groupUnlocatedLeases returns those of offers that no entry is known to have, by provider, in ascending order of their keys.
+func (t *transaction) groupUnlocatedLeases(offers []offeredLease) [][]*offeredLease {
+	var unlocated []*offeredLease
+	for i := range offers {
+		offer := &offers[i]
+		if offer.described.Location, offer.group = t.findLocation(offer.provider, offer.described); offer.described.Location == index.LocationNone {
+			unlocated = append(unlocated, offer)
 		}
-		return offered
 	}
-	for i := range entries {
-		if i > 0 && entries[i].record.Lease == entries[i-1].record.Lease {
-			entries[i].lease = entries[i-1].lease
-		} else {
-			entries[i].lease = addLease(entries[i].record.Lease)
-		}
-	}
-	for _, lease := range leases {
-		addLease(lease)
-	}
-	compareProviders := func(a, b *offeredLease) int {
-		keyA, keyB := record.NewProviderKey(a.Provider), record.NewProviderKey(b.Provider)
-		return bytes.Compare(keyA[:], keyB[:])
-	}
-	slices.SortFunc(all, compareProviders)
-	return slices.Collect(splitRuns(all, func(a, b **offeredLease) bool { return compareProviders(*a, *b) == 0 }))
+	slices.SortFunc(unlocated, func(a, b *offeredLease) int { return bytes.Compare(a.provider[:], b.provider[:]) })
+	return slices.Collect(splitRuns(unlocated, func(a, b **offeredLease) bool { return (*a).provider == (*b).provider }))
 }
 
 // planLeaseEdits appends the edits that store leases, all of one provider. Its
 // cost follows the rows that they overlap. A lease that is preferred for no
 // serial is dropped.
 func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*offeredLease) []leaseEdit {
-	provider, pool := record.NewProviderKey(leases[0].Provider), leasePool{}
+	provider, pool := leases[0].provider, leasePool{}
 	var added []segment
-	for _, lease := range leases {
-		if lease.location = t.findLocation(provider, &lease.storedLease); lease.location == index.LocationNone && !t.isStored(provider, &lease.storedLease) {
-			added = pool.appendSegments(added, &lease.storedLease, record.SerialRange{Last: math.MaxUint64})
+	for _, offer := range leases {
+		if lease := offer.newStoredLease(); !t.isStored(provider, lease) {
+			added = pool.appendSegments(added, lease, record.SerialRange{Last: math.MaxUint64})
 		}
 	}
 	for added = sortSegments(added); len(added) > 0 && t.Err() == nil; {

@@ -30,11 +30,12 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 		}
 		leases = append(leases, lease)
 	}
-	entries, err := newPendingEntries(expected)
+	page, err := store.NewPage(expected, leases)
 	storetest.RequireNoError(t, err)
+	entries, offers := newPendingEntries(page), newOfferedLeases(page.Leases)
 	var stored []*storedLease
-	for _, offered := range groupLeases(entries, leases)[0] {
-		stored = append(stored, &offered.storedLease)
+	for i := range offers {
+		stored = append(stored, offers[i].newStoredLease())
 	}
 	slices.SortFunc(stored, func(a, b *storedLease) int { return int(b.Sequence) - int(a.Sequence) })
 	_, err = records.update(func(t *transaction) {
@@ -46,7 +47,7 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 		for _, row := range edit.added {
 			t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row)) // without an index
 		}
-		t.writeEntries(provider, sortEntries(entries))
+		t.writeEntries(provider, sortEntries(entries), offers)
 		for i := range entries {
 			id := &entries[i].id
 			t.batch.Set(providerIndexTable.newKey(edit.provider[:], id[:positionSize], id[serialOffset:]), nil)

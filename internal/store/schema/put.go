@@ -3,7 +3,6 @@ package schema
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -18,7 +17,8 @@ type pendingEntry struct {
 	id          entryID
 	fingerprint uint64
 	record      *record.Record
-	lease       *offeredLease
+	// leaseIndex is that of the record's lease in its page.
+	leaseIndex int
 }
 
 // splitRuns yields the longest runs of values that belong with their first one.
@@ -35,18 +35,13 @@ func splitRuns[T any](values []T, isSameRun func(first, other *T) bool) iter.Seq
 	}
 }
 
-// newPendingEntries fails if a record's lease does not cover it.
-func newPendingEntries(records []record.Record) ([]pendingEntry, error) {
-	entries := make([]pendingEntry, len(records))
-	for i := range records {
-		r := &records[i]
-		if r.Lease == nil || !r.Lease.Covers(r.Entry.Claim.ClaimID) {
-			return nil, fmt.Errorf("claim %d of provider %s has no lease", r.Entry.Claim.Serial, r.Entry.Claim.Provider)
-		}
-		entries[i] = pendingEntry{id: newEntryID(r.Position, r.Entry.Claim.ClaimID), record: r}
-		entries[i].fingerprint = r.ComputeFingerprint()
+func newPendingEntries(page *store.Page) []pendingEntry {
+	entries := make([]pendingEntry, len(page.Records))
+	for i := range entries {
+		r := &page.Records[i]
+		entries[i] = pendingEntry{newEntryID(r.Position, r.Entry.Claim.ClaimID), page.Fingerprints[i], r, page.LeaseIndexes[i]}
 	}
-	return entries, nil
+	return entries
 }
 
 // sortEntries returns the first entry of each ID, in ascending order.
@@ -62,16 +57,21 @@ func sortEntries(entries []pendingEntry) []*pendingEntry {
 // Put implements store.Records. It fails, and writes nothing, if a record's lease
 // does not cover it.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
-	pending, err := newPendingEntries(records)
+	page, err := store.NewPage(records, leases)
 	if err != nil {
 		return 0, err
 	}
-	leaseGroups, entries := groupLeases(pending, leases), sortEntries(pending)
-	defer r.rankings.logChanges(leaseGroups)
+	return r.PutPage(writer, page)
+}
+
+// PutPage implements store.Records.
+func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error) {
+	offers, entries := newOfferedLeases(page.Leases), sortEntries(newPendingEntries(page))
+	defer r.rankings.logChanges(offers)
 	var quotaErr error
 	addedCount, err := r.update(func(t *transaction) {
 		var edits []leaseEdit
-		for _, group := range leaseGroups {
+		for _, group := range t.groupUnlocatedLeases(offers) {
 			edits = t.planLeaseEdits(edits, group)
 		}
 		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
@@ -82,9 +82,9 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			t.applyLeaseEdit(&edits[i])
 		}
 		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
-			t.writeEntries(writer, added)
+			t.writeEntries(writer, added, offers)
 		}
-		t.change.onCommit = r.filter.planDeadlines(t.Reader, t.batch, records, quotaErr != nil)
+		t.change.onCommit = r.filter.planDeadlines(t.Reader, t.batch, page.Records, quotaErr != nil)
 	})
 	return addedCount, cmp.Or(err, quotaErr)
 }
@@ -137,21 +137,21 @@ func (t *transaction) skipStored(added, run []*pendingEntry) (_, rest []*pending
 }
 
 // writeEntries takes ascending entries, which a backend inserts fastest, after the lease edits.
-func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEntry) {
+func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEntry, offers []offeredLease) {
 	const typicalValueSize = 108
 	buffer := make([]byte, 0, len(entries)*(entryKeySize+typicalValueSize))
 	take := func(appended []byte) []byte {
 		buffer = appended[len(appended):]
 		return slices.Clip(appended)
 	}
-	*t.batch, t.change.Additions = slices.Grow(*t.batch, 2*len(entries)+8), make([]index.Addition, len(entries))
+	*t.batch, t.change.Additions = slices.Grow(*t.batch, len(entries)+len(entries)/64+16), make([]index.Addition, len(entries))
 	for i, entry := range entries {
 		key, value := take(appendEntryKey(buffer, &entry.id)), newEntryValue(entry.record, &writer)
 		t.batch.Set(key, take(value.appendEncoding(buffer)))
-		added := &t.change.Additions[i]
+		added, offer := &t.change.Additions[i], &offers[entry.leaseIndex]
 		added.Key = entry.id.getIndexKey()
-		if added.Fingerprint = entry.fingerprint; entry.lease.location == index.LocationOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
-			added.Lease = entry.lease.describe(index.LocationOwnRow)
+		if added.Fingerprint = entry.fingerprint; offer.described.Location == index.LocationOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
+			added.Lease, added.LikelyGroup = offer.described, offer.group
 		} else {
 			added.Lease = t.describeLease(added.Provider, added.Serial)
 		}

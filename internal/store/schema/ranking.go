@@ -89,12 +89,12 @@ func (c *rankingCache) getChangeCount() uint64 {
 }
 
 // logChanges must run after a Put of these leases is durable, and before it returns.
-func (c *rankingCache) logChanges(leaseGroups [][]*offeredLease) {
+func (c *rankingCache) logChanges(offers []offeredLease) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, group := range leaseGroups {
+	for i := range offers {
 		if c.log != nil {
-			c.log[c.changeCount%changeLogSize] = record.NewProviderKey(group[0].Provider)
+			c.log[c.changeCount%changeLogSize] = offers[i].provider
 		} else {
 			c.firstLogged = c.changeCount + 1
 		}

@@ -21,7 +21,11 @@ func (lease *storedLease) setEncoding(encoded []byte) {
 }
 
 func (lease *storedLease) describe(location index.Location) index.Lease {
-	return index.Lease{Expiry: lease.Expiry, Digest: lease.digest, FirstSerial: lease.Serials[0].First, Location: location, IsWithdrawal: lease.IsWithdrawal}
+	return describeLease(&lease.Lease, lease.digest, location)
+}
+
+func describeLease(lease *record.Lease, leaseDigest digest, location index.Location) index.Lease {
+	return index.Lease{Expiry: lease.Expiry, Digest: leaseDigest, FirstSerial: lease.Serials[0].First, Location: location, IsWithdrawal: lease.IsWithdrawal}
 }
 
 func (lease *storedLease) getLastSerial() uint64 { return lease.Serials[len(lease.Serials)-1].Last }

@@ -116,11 +116,11 @@ func (t *transaction) mayHaveEntries(id *entryID) bool {
 }
 
 // findLocation is that of the index, unless that may be outdated. A lease with a location has all its serials merged into the rows.
-func (t *transaction) findLocation(provider providerKey, lease *storedLease) index.Location {
+func (t *transaction) findLocation(provider providerKey, lease index.Lease) (index.Location, index.GroupNumber) {
 	if slices.ContainsFunc(t.pending, func(change pendingChange) bool { return len(change.GetLeaseChanges(provider)) > 0 }) {
-		return index.LocationNone
+		return index.LocationNone, 0
 	}
-	return findLocation(t.committed, lease)
+	return t.committed.FindLocation(provider, lease)
 }
 
 // describeLease returns the lease that a serial has after the lease edits of this transaction.

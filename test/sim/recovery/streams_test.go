@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -131,6 +132,57 @@ func TestJoinSendsEachLeaseOnce(t *testing.T) {
 	}
 }
 
+// preferForgers makes the first of servers the source. The first forgerCount answer first, so they are the witnesses if there are enough.
+func preferForgers(n *simtest.Network, servers []*simulation.Node, forgerCount int) {
+	preferSource(n, servers, servers[0])
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if slices.ContainsFunc(servers[forgerCount:], func(server *simulation.Node) bool { return server.Endpoint == from }) && forgerCount > 1 {
+			return 100 * time.Millisecond, true
+		}
+		return time.Millisecond, true
+	}
+}
+
+// The forged lease would prolong true claims.
+func TestStreamedLeaseIsVerifiedUnlessFPlusOneSourcesShowIt(t *testing.T) {
+	const recordCount, prolongedCount = 3000, 10
+	for _, forgerCount := range []int{1, 5, 6} {
+		t.Run(fmt.Sprint(forgerCount, " sources"), func(t *testing.T) {
+			n, servers := newUnrepairedNetwork(t)
+			prolonged := newSigner(n, 1).newRecords(n.NewContents(prolongedCount), n.Now().Add(simtest.RecordLifetime/2))
+			forged := *prolonged[0].Lease
+			forged.Expiry++
+			putCopies(n, servers, slices.Concat(prolonged, newSigner(n, 0).newRecords(n.NewContents(recordCount), n.Now().Add(simtest.RecordLifetime))))
+			putCopies(n, servers[:forgerCount], nil, &forged)
+			preferForgers(n, servers, forgerCount)
+			joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
+			n.Run(2 * n.Config.MembershipLease)
+			isStored := slices.ContainsFunc(listRecords(n, joiner), func(r record.Record) bool { return r.Lease.Expiry == forged.Expiry })
+			if isTrusted := forgerCount > n.Config.FaultCount; isStored != isTrusted {
+				t.Errorf("the joiner has the forged lease: %t, expected it only from more than %d sources", isStored, n.Config.FaultCount)
+			}
+		})
+	}
+}
+
+func TestCopiedDeadlineEndsWithinTheRetention(t *testing.T) {
+	for name, recordCount := range map[string]int{"streamed": 3000, "listed": 10} {
+		t.Run(name, func(t *testing.T) {
+			n, servers := newUnrepairedNetwork(t)
+			records := newSigner(n, 0).newRecords(n.NewContents(recordCount), n.Now().Add(simtest.RecordLifetime))
+			for i := range records {
+				records[i].Deadline = n.Now().AddDate(3, 0, 0).UnixMilli()
+			}
+			putCopies(n, servers[:1], records)
+			preferSource(n, servers, servers[0])
+			joiner := joinAndCatchUp(n)
+			if entry, limit := getFilter(joiner).Get(keyfilter.NewFingerprint(records[0].Position)), n.Now().Add(n.Config.GetRetention()+time.Minute); entry.Deadline == 0 || entry.Deadline > limit.UnixMilli() {
+				t.Errorf("the joiner has the filter entry %v, expected a deadline up to %d", entry, limit.UnixMilli())
+			}
+		})
+	}
+}
+
 // The sources hold what a faulty server could send: claims with the IDs of true ones, and further ones.
 func TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt(t *testing.T) {
 	const recordCount, forgedCount = 3000, 10
@@ -140,14 +192,7 @@ func TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt(t *testing.T) {
 			records := newSigner(n, 0).newRecords(n.NewContents(recordCount+forgedCount), n.Now().Add(simtest.RecordLifetime))
 			putCopies(n, servers[:forgerCount], slices.Concat(corruptClaims(records[:forgedCount]), corruptClaims(records[recordCount:])))
 			putCopies(n, servers, records[:recordCount])
-			preferSource(n, servers, servers[0])
-			// The forgers answer first, so they are the witnesses if there are enough.
-			n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
-				if slices.ContainsFunc(servers[max(forgerCount, 1):], func(server *simulation.Node) bool { return server.Endpoint == from }) && forgerCount > 1 {
-					return 100 * time.Millisecond, true
-				}
-				return time.Millisecond, true
-			}
+			preferForgers(n, servers, forgerCount)
 			joiner, maxInvalidCount := n.AddPeer(config.RoleServer, simtest.OldVersion), 0
 			for previousCount, end := 0, n.Elapsed()+2*n.Config.MembershipLease; n.Elapsed() < end; n.Run(5 * time.Millisecond) {
 				if count := countEntries([]*simulation.Node{joiner}); count != previousCount {
