@@ -16,6 +16,8 @@ const (
 	packedBlockLength, minBlockLength = maxBlockLength * 7 / 8, maxBlockLength / 4
 	// loadSize is the bytes that one access reads. A block has that much capacity from its last word on.
 	loadSize = 8
+	// windowRadius exceeds the error of most results of estimateIndex.
+	windowRadius = 8
 )
 
 // item is a fingerprint with a time in seconds.
@@ -83,23 +85,41 @@ func (b *block) appendItems(items []item, first, end int) []item {
 	return items
 }
 
-// countBelow returns the items with a lower fingerprint.
-func (b *block) countBelow(fingerprint Fingerprint) (count int) {
+// estimateIndex returns where a fingerprint from first to last is likely to be, since most are uniformly random.
+func (b *block) estimateIndex(fingerprint, last Fingerprint) int {
+	return int(float32(int64(fingerprint-b.first)) / float32(int64(last-b.first)+1) * float32(b.length))
+}
+
+// countBelow returns the items with a lower fingerprint. last is the highest one that belongs in the block.
+func (b *block) countBelow(fingerprint, last Fingerprint) (count int) {
 	if fingerprint <= b.first {
 		return 0
 	}
-	distance, mask := uint64(fingerprint-b.first), b.getMask()
-	for length := int(b.length); length > 0; length /= 2 {
-		word := binary.LittleEndian.Uint64(b.data[(count+(length-1)/2)*int(b.wordSize):]) & mask
-		_, isBelow := bits.Sub64(word>>(b.timeBitCount&63), distance, 0)
+	distance, mask, size, shift := uint64(fingerprint-b.first), b.getMask(), int(b.wordSize), b.timeBitCount&63
+	getDistance := func(index int) uint64 { return binary.LittleEndian.Uint64(b.data[index*size:]) & mask >> shift }
+	end := int(b.length)
+	if end > 2*windowRadius { // the two reads are independent, and the search between them finds its bytes in the cache
+		estimate := min(b.estimateIndex(fingerprint, last), end)
+		below, above := max(estimate-windowRadius, 0), min(estimate+windowRadius, end-1)
+		switch belowDistance, aboveDistance := getDistance(below), getDistance(above); {
+		case belowDistance >= distance:
+			end = below
+		case aboveDistance < distance:
+			count = above + 1
+		default:
+			count, end = below+1, above
+		}
+	}
+	for length := end - count; length > 0; length /= 2 {
+		_, isBelow := bits.Sub64(getDistance(count+(length-1)/2), distance, 0)
 		count += (length + 1) / 2 & -int(isBelow)
 	}
 	return count
 }
 
-// find returns the index at which fingerprint belongs, and its time or 0.
-func (b *block) find(fingerprint Fingerprint) (index int, seconds uint32) {
-	if index = b.countBelow(fingerprint); index < int(b.length) {
+// find returns the index at which fingerprint belongs, and its time or 0. last is as for countBelow.
+func (b *block) find(fingerprint, last Fingerprint) (index int, seconds uint32) {
+	if index = b.countBelow(fingerprint, last); index < int(b.length) {
 		if found := b.getItem(index); found.fingerprint == fingerprint {
 			return index, found.seconds
 		}

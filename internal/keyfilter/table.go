@@ -26,6 +26,23 @@ func (t *Table) Get(fingerprint Fingerprint) Entry {
 	return newEntry(fingerprint, t.intents.get(fingerprint), t.deadlines.get(fingerprint))
 }
 
+// GetAll replaces each of entries by the result of Get for its fingerprint, in less time.
+func (t *Table) GetAll(entries []Entry) {
+	for chunk := range slices.Chunk(entries, prefetchCount) {
+		t.mutex.RLock()
+		t.prefetch(chunk)
+		for i, entry := range chunk {
+			chunk[i] = newEntry(entry.Fingerprint, t.intents.get(entry.Fingerprint), t.deadlines.get(entry.Fingerprint))
+		}
+		t.mutex.RUnlock()
+	}
+}
+
+func (t *Table) prefetch(entries []Entry) {
+	t.deadlines.prefetch(entries)
+	t.intents.prefetch(entries)
+}
+
 func newEntry(fingerprint Fingerprint, intent, deadline uint32) Entry {
 	return Entry{fingerprint, convertSeconds(max(intent, deadline)), convertSeconds(deadline)}
 }
@@ -74,6 +91,9 @@ func (t *Table) Add(entries ...Entry) {
 func (t *Table) addBatch(b *batch, entries []Entry) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for chunk := range slices.Chunk(entries, prefetchCount) {
+		t.prefetch(chunk)
+	}
 	b.deadlines, b.intents = b.deadlines[:0], b.intents[:0]
 	for _, entry := range entries {
 		if deadline := roundToSeconds(entry.Deadline); deadline > 0 {

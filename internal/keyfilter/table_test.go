@@ -67,6 +67,9 @@ func TestTableMatchesAMap(t *testing.T) {
 			for _, added := range entries {
 				model[added.Fingerprint] = added.Merge(model[added.Fingerprint])
 			}
+			if table.GetAll(entries); slices.ContainsFunc(entries, func(e Entry) bool { return e != model[e.Fingerprint] }) {
+				t.Fatalf("step %d: GetAll of %d entries differs from the model", step, len(entries))
+			}
 		}
 		if step%500 != 0 {
 			continue
@@ -121,6 +124,28 @@ func BenchmarkFullTable(b *testing.B) {
 		count, _ := table.GetCounts()
 		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(count), "heap-B/entry")
 	}
+}
+
+// BenchmarkScatteredWrite has the steps of a request, in tables that together exceed the processor's caches.
+func BenchmarkScatteredWrite(b *testing.B) {
+	const tableCount, entryCount, requestSize = 24, 600_000, 128
+	random, tables := rand.New(rand.NewPCG(7, 8)), make([]Table, tableCount)
+	drawEntries := func(count int) (entries Entries) {
+		for range count {
+			entries = append(entries, Entry{Fingerprint: Fingerprint(random.Uint64N(1 << 37)), Deadline: 1024_000 * (1<<20 + random.Int64N(2))})
+		}
+		entries.Sort()
+		return entries
+	}
+	for i := range tables {
+		tables[i].Add(drawEntries(entryCount)...)
+	}
+	for b.Loop() {
+		entries := drawEntries(requestSize)
+		tables[random.IntN(tableCount)].GetAll(slices.Clone(entries))
+		tables[random.IntN(tableCount)].Add(entries...)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestSize), "ns/entry")
 }
 
 func FuzzEntries(f *testing.F) {

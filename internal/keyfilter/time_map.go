@@ -2,13 +2,18 @@ package keyfilter
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/store/sorted"
 )
 
-// minRepackedCount is the changes of one block from which packing it again is faster than making each.
-const minRepackedCount = 12
+const (
+	// minRepackedCount is the changes of one block from which packing it again is faster than making each.
+	minRepackedCount = 12
+	// prefetchCount bounds the cursors of one prefetch, and a map below minPrefetchedMapSize needs none.
+	prefetchCount, minPrefetchedMapSize = 32, 2048
+)
 
 // timeMap maps fingerprints to times in seconds, of which 0 means none.
 type timeMap struct {
@@ -20,9 +25,39 @@ type timeMap struct {
 
 type blockCursor = sorted.Cursor[block]
 
+// getLast returns the highest fingerprint that belongs in the block at cursor.
+func getLast(cursor blockCursor) Fingerprint { return Fingerprint(cursor.GetKey()) }
+
+// prefetch reads the memory of up to prefetchCount entries. Each lookup has three cache misses in a row,
+// which take most of its time on a busy machine. Short loops let the processor wait for many at once.
+func (m *timeMap) prefetch(entries []Entry) {
+	if m.count < minPrefetchedMapSize || len(entries) < 2 {
+		return
+	}
+	var cursors [prefetchCount]blockCursor
+	for i := range entries {
+		if cursors[i] = m.blocks.Seek(uint64(entries[i].Fingerprint)); i == 1 && cursors[0] == cursors[1] {
+			return // they ascend densely, as in a copy
+		}
+	}
+	var sum byte
+	for _, cursor := range cursors[:len(entries)] {
+		sum += cursor.GetValue().length
+	}
+	for i, cursor := range cursors[:len(entries)] {
+		if b := cursor.GetValue(); b.length > 0 {
+			estimate := b.estimateIndex(entries[i].Fingerprint, getLast(cursor))
+			getByte := func(index int) byte { return b.data[min(max(index, 0), int(b.length)-1)*int(b.wordSize)] }
+			sum += getByte(estimate-windowRadius) + getByte(estimate+windowRadius)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 func (m *timeMap) get(fingerprint Fingerprint) (seconds uint32) {
 	if m.count > 0 {
-		_, seconds = m.blocks.Seek(uint64(fingerprint)).GetValue().find(fingerprint)
+		cursor := m.blocks.Seek(uint64(fingerprint))
+		_, seconds = cursor.GetValue().find(fingerprint, getLast(cursor))
 	}
 	return seconds
 }
@@ -34,12 +69,12 @@ func (m *timeMap) raise(items []item) {
 	}
 	for len(items) > 0 {
 		cursor, count := m.blocks.Seek(uint64(items[0].fingerprint)), 1
-		for key := Fingerprint(cursor.GetKey()); count < len(items) && items[count-1].fingerprint < items[count].fingerprint && items[count].fingerprint <= key; {
+		for key := getLast(cursor); count < len(items) && items[count-1].fingerprint < items[count].fingerprint && items[count].fingerprint <= key; {
 			count++
 		}
 		run, b := items[:count], cursor.GetValue()
 		for items = items[count:]; count < minRepackedCount && len(run) > 0; run = run[1:] {
-			index, stored := b.find(run[0].fingerprint)
+			index, stored := b.find(run[0].fingerprint, getLast(cursor))
 			if stored < run[0].seconds && !b.tryPut(index, run[0], stored == 0) {
 				break
 			}
@@ -103,7 +138,7 @@ func (m *timeMap) removeThrough(fingerprint Fingerprint, seconds uint32) {
 	}
 	cursor := m.blocks.Seek(uint64(fingerprint))
 	b := cursor.GetValue()
-	index, stored := b.find(fingerprint)
+	index, stored := b.find(fingerprint, getLast(cursor))
 	if stored == 0 || stored > seconds {
 		return
 	}
@@ -120,7 +155,7 @@ func (m *timeMap) removeFunc(bounds Range, isRemoved func(item) bool) {
 	for m.count > 0 && bounds.First <= bounds.Last {
 		cursor, current := m.blocks.Seek(uint64(bounds.First)), bounds
 		b := cursor.GetValue()
-		bounds.First = Fingerprint(cursor.GetKey()) + 1
+		bounds.First = getLast(cursor) + 1
 		kept := slices.DeleteFunc(b.appendItems(buffer[:0], 0, int(b.length)), func(stored item) bool {
 			return current.First <= stored.fingerprint && stored.fingerprint <= current.Last && isRemoved(stored)
 		})
@@ -140,10 +175,10 @@ type blockPart struct {
 func (m *timeMap) scanBlocks(bounds Range) iter.Seq[blockPart] {
 	return func(yield func(blockPart) bool) {
 		for cursor := m.blocks.Seek(uint64(bounds.First)); cursor.IsValid(); cursor = cursor.Next() {
-			b, isLast := cursor.GetValue(), Fingerprint(cursor.GetKey()) >= bounds.Last
-			part := blockPart{b, b.countBelow(bounds.First), int(b.length)}
+			b, isLast := cursor.GetValue(), getLast(cursor) >= bounds.Last
+			part := blockPart{b, b.countBelow(bounds.First, getLast(cursor)), int(b.length)}
 			if isLast {
-				part.end = b.countBelow(bounds.Last + 1)
+				part.end = b.countBelow(bounds.Last+1, getLast(cursor))
 			}
 			if part.first < part.end && !yield(part) || isLast {
 				return

@@ -138,9 +138,11 @@ func (f *filter) appendRows(batch *kv.Batch, entries keyfilter.Entries) {
 // plan adds to an update those of entries that raise the filter. It returns what must run once that is durable, or nil.
 func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry, fullUntil int64) (onCommit func()) {
 	deadlineCount, intentCount := f.GetCounts() // the updates in flight may exceed the limits
-	var raised keyfilter.Entries
+	allStored := keyfilter.Entries(slices.Clone(entries))
+	raised := allStored[:0]
+	f.GetAll(allStored)
 	for i, entry := range entries {
-		stored := f.Get(entry.Fingerprint)
+		stored := allStored[i]
 		merged := stored.Merge(entry)
 		switch {
 		case merged == stored:
@@ -154,7 +156,7 @@ func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Ent
 		default:
 			deadlineCount++
 		}
-		raised = append(slices.Grow(raised, len(entries)-i), merged)
+		raised = append(raised, merged)
 	}
 	if fullUntil > f.GetFullUntil() {
 		fullUntil = max(fullUntil, int64(getCounter(reader, filterFullTable.newKey())))
