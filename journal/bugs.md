@@ -312,8 +312,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [306](bug-306-history-calls-never-end.md) | servers asked the coordinators about former keys until the horizon | fixed |
 | [307](bug-307-uncompared-records-were-confirmed.md) | a renewal confirmed records that no server had | fixed |
 | [308](bug-308-leases-with-one-sequence.md) | two leases with one sequence number blocked every copy | fixed |
-| [309](bug-309-mass-stop-leaves-filter-gaps.md) | a graceful stop of most replicas leaves gaps in the key filters | open |
+| [309](bug-309-mass-stop-leaves-filter-gaps.md) | a graceful stop of most replicas leaves gaps in the key filters | fixed |
 | [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |
 | [311](bug-311-slow-first-provider-after-a-crash.md) | stored content is slow for 10 s after a crash under load | partly fixed |
 | [312](bug-312-slow-verification-after-saturated-waves.md) | absence returns late after waves on saturated cores | partly fixed |
 | [313](bug-313-faults-scenario-got-worse.md) | `faults.json` fails worse than at `9970e67` | open |
+| [314](bug-314-copied-deadline-without-a-limit.md) | a copied record could bring a deadline of any length | fixed |
