@@ -27,7 +27,9 @@ func (p *Parameters) GetDeadlineUnit() time.Duration {
 // GetIntentExpiry returns the expiry that a writer asks for now. It is in whole seconds,
 // as filters store it, and a replica whose clock is up to 2ε behind accepts it.
 func (n *Network) GetIntentExpiry(now time.Time) int64 {
-	roundDown := func(milliseconds int64, unit time.Duration) int64 { return milliseconds - milliseconds%unit.Milliseconds() }
+	roundDown := func(milliseconds int64, unit time.Duration) int64 {
+		return milliseconds - milliseconds%unit.Milliseconds()
+	}
 	return max(roundDown(now.Add(n.GetRetention()-2*n.ClockTolerance).UnixMilli(), n.GetDeadlineUnit()), roundDown(n.getRetainedDeadline(), time.Second))
 }
 

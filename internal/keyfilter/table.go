@@ -173,4 +173,3 @@ func (t *Table) Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bo
 		return true
 	})
 }
-
