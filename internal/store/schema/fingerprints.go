@@ -15,10 +15,10 @@ func (r *Records) ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff
 		scan := r.indexed.index.NewFingerprintScan(cutoff)
 		defer scan.Close()
 		for offsets := range keys.ScanWordRanges(first, last, 64) {
-			if offsets.IsPartial {
-				partialRanges = append(partialRanges, offsets)
-			} else {
+			if !offsets.IsPartial {
 				scan.VisitRange(offsets.First, offsets.Last, visit)
+			} else if _, isEmpty := r.indexed.index.Peek(offsets.First, offsets.Last, nil); !isEmpty { // a faulty server's keys can have thousands
+				partialRanges = append(partialRanges, offsets)
 			}
 		}
 	})
