@@ -22,6 +22,7 @@ import (
 	"github.com/wayfern/wayfern/internal/statuspage"
 	"github.com/wayfern/wayfern/internal/store/disk"
 	"github.com/wayfern/wayfern/internal/survey"
+	"github.com/wayfern/wayfern/internal/upstream"
 )
 
 const (
@@ -103,7 +104,8 @@ func (d *daemon) runPeer(ctx context.Context) error {
 		heap.RelaxUnderLoad(ctx)
 	}
 	kuboURL, err := d.settings.ParseKuboAPI()
-	if err != nil {
+	upstreamURLs, upstreamErr := d.settings.ParseUpstreamRouters()
+	if err = errors.Join(err, upstreamErr); err != nil {
 		return markInvalidInput(err)
 	}
 	n, err := node.Start(node.Config{
@@ -121,6 +123,9 @@ func (d *daemon) runPeer(ctx context.Context) error {
 		defer stopConnector()
 		go connector.Run(connectorContext)
 		d.api.GetWarning = connector.GetWarning
+	}
+	if len(upstreamURLs) > 0 {
+		d.api.Upstreams = upstream.NewRouters(upstreamURLs, time.Duration(d.settings.UpstreamTimeout), n.Registry())
 	}
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
 	return d.serve(ctx, n, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewPeerServer(n, api) }, func() {

@@ -73,6 +73,7 @@ func TestDirectoryRoundTripsEveryField(t *testing.T) {
 	settings := Peer{
 		Role: RoleClient, Listen: netip.MustParseAddrPort("[::1]:1"), Advertise: netip.MustParseAddrPort("127.0.0.1:2"),
 		API: "localhost:3", ProviderAddresses: []string{"/ip4/127.0.0.1/tcp/4"}, MaxEntries: 5, MaxEntriesPerWriter: 0,
+		UpstreamRouters: []string{"http://127.0.0.1:6"}, UpstreamTimeout: Duration(time.Second),
 		IsAPITokenRequired: true, HandoffTimeout: Duration(time.Minute), LogLevel: slog.LevelWarn, LogFormat: LogFormatJSON,
 	}
 	directory, key := filepath.Join(t.TempDir(), "data"), identity.GenerateKey()

@@ -49,6 +49,10 @@ type Peer struct {
 	ProviderAddresses []string `toml:"provider_addresses" flag:"provider-address" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
 	// KuboAPI is empty, or the RPC API of a Kubo node with this peer's identity.
 	KuboAPI string `toml:"kubo_api" comment:"URL of the RPC API of a Kubo node, whose repository this peer follows."`
+	// UpstreamRouters gives IPFS software one router for Wayfern, other networks and IPNS. It is empty by
+	// default, because those routers see every CID. Set it on a public gateway; see journal/upstream-routers.md.
+	UpstreamRouters []string `toml:"upstream_routers" flag:"upstream-router" comment:"Base URLs of Delegated Routing servers that /routing/v1 also asks. They see every CID."`
+	UpstreamTimeout Duration `toml:"upstream_timeout" comment:"How long an upstream router may take."`
 	// MaxAnnounceRate adds a fixed limit to the one that follows the link's delay.
 	MaxAnnounceRate int `toml:"max_announce_rate" comment:"Bytes per second for bulk announces, unless records would lapse after a phase step. 0 is what the link and the servers take."`
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
@@ -75,6 +79,7 @@ func NewPeer(role Role) Peer {
 		MaxEntriesPerKey:         64,
 		MaxLeaseBytes:            1_000_000_000,
 		MaxLeaseBytesPerProvider: 64_000_000,
+		UpstreamTimeout:          Duration(30 * time.Second),
 		HandoffTimeout:           Duration(5 * time.Second),
 		LogFormat:                LogFormatText,
 	}

@@ -141,7 +141,8 @@ func (p Peer) Validate() error {
 	c.require(p.LogFormat == LogFormatText || p.LogFormat == LogFormatJSON, "log_format is %q, expected %q or %q", p.LogFormat, LogFormatText, LogFormatJSON)
 	_, err := p.EncodeProviderAddresses()
 	_, kuboErr := p.ParseKuboAPI()
-	return errors.Join(append(c.defects, err, kuboErr)...)
+	_, upstreamErr := p.ParseUpstreamRouters()
+	return errors.Join(append(c.defects, err, kuboErr, upstreamErr)...)
 }
 
 // EncodeProviderAddresses returns ProviderAddresses as binary multiaddrs, or an

@@ -24,14 +24,12 @@ type recordFilter struct {
 	// included and excluded are multiaddr protocol names. included is nil if
 	// every address passes that excluded does not match.
 	included, excluded map[string]bool
-	// rejectsAll is set if filter-protocols lacks "unknown", since records name
-	// no transfer protocol.
-	rejectsAll bool
+	// protocols is the transfer protocols that pass, or empty if all do. Wayfern's records name none.
+	protocols []string
 }
 
 func parseFilter(query url.Values) (filter recordFilter) {
-	protocols := splitNames(query["filter-protocols"])
-	filter.rejectsAll = len(protocols) > 0 && !slices.Contains(protocols, unknownName)
+	filter.protocols = splitNames(query["filter-protocols"])
 	for _, element := range splitNames(query["filter-addrs"]) {
 		filter.hasAddressFilter = true
 		names := &filter.included
@@ -55,11 +53,19 @@ func splitNames(lists []string) (names []string) {
 	return names
 }
 
+// allowsProtocols reports whether a record with these transfer protocols passes.
+func (f *recordFilter) allowsProtocols(protocols []string) bool {
+	if len(protocols) == 0 {
+		protocols = []string{unknownName}
+	}
+	return len(f.protocols) == 0 || slices.ContainsFunc(protocols, func(name string) bool { return slices.Contains(f.protocols, strings.ToLower(name)) })
+}
+
 // apply returns provider with only the addresses that pass, and whether it
 // belongs in the response.
-func (f *recordFilter) apply(provider lookup.Provider) (lookup.Provider, bool) {
-	if f.rejectsAll || !f.hasAddressFilter {
-		return provider, !f.rejectsAll
+func (f *recordFilter) apply(provider lookup.Provider, protocols []string) (lookup.Provider, bool) {
+	if isAllowed := f.allowsProtocols(protocols); !isAllowed || !f.hasAddressFilter {
+		return provider, isAllowed
 	}
 	if len(provider.Addresses) == 0 {
 		return provider, f.included[unknownName]

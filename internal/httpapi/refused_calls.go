@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -78,9 +79,17 @@ func (a *api) recordProvideCall(r *http.Request, err error) {
 // recordIPNSCall notes a request that publishes the name of the IPFS node with this peer's identity.
 func (a *api) recordIPNSCall(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if key, err := parsePeerKey(r.PathValue("name")); err == nil && a.peer != nil && bytes.Equal(key, a.peer.Endpoint().ID.Multihash()) {
-			a.ipnsRefusals.recordRefusal("an IPNS record was not published, because Wayfern stores none; give put-ipns and get-ipns a DHT router in Kubo's configuration")
-		}
+		a.recordIPNSResult(r, errors.New("Wayfern stores none; set upstream_routers, or give put-ipns and get-ipns a DHT router in Kubo's configuration")) //nolint:staticcheck // a name
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (a *api) recordIPNSResult(r *http.Request, err error) {
+	switch key, nameErr := parsePeerKey(r.PathValue("name")); {
+	case nameErr != nil || a.peer == nil || !bytes.Equal(key, a.peer.Endpoint().ID.Multihash()):
+	case err == nil:
+		a.ipnsRefusals.clearWarning()
+	case getStatusCode(err) != http.StatusBadRequest: // anybody can send an invalid record
+		a.ipnsRefusals.recordRefusal("an IPNS record was not published: " + err.Error())
+	}
 }

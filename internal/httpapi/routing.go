@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -32,23 +33,28 @@ func (a *api) newRoutingHandler() http.Handler {
 			return result, err
 		}).ServeHTTP(w, r)
 	}))
+	const served = "GET /routing/v1/providers/{cid}, GET /routing/v1/peers/{peer-id} or PUT /routing/v1/providers"
+	notServed := newErrorHandler(http.StatusNotImplemented, "this request is not served, expected "+served)
+	getIPNS, putIPNS, methods := notServed, a.recordIPNSCall(notServed), "GET, OPTIONS"
+	if a.config.Upstreams != nil {
+		getIPNS, putIPNS, methods = http.HandlerFunc(a.getIPNS), http.HandlerFunc(a.putIPNS), "GET, PUT, OPTIONS"
+	}
 	mux := a.newMux([]route{
-		{"GET " + routingPath + "providers/{cid}", accessLookup, a.requirePeer(newRecordHandler("Providers", a.findProviders))},
-		{"GET " + routingPath + "peers/{id}", accessLookup, a.requirePeer(newRecordHandler("Peers", a.findPeer))},
+		{"GET " + routingPath + "providers/{cid}", accessLookup, a.requirePeer(a.newRecordHandler("Providers", parseContentTarget, a.findProviders))},
+		{"GET " + routingPath + "peers/{id}", accessLookup, a.requirePeer(a.newRecordHandler("Peers", parsePeerTarget, a.findPeer))},
+		{"GET " + routingPath + "ipns/{name}", accessLookup, getIPNS},
+		{"PUT " + routingPath + "ipns/{name}", accessLookup, putIPNS},
 		{"PUT " + routingPath + "providers", accessSigned, provide},
 		{"PUT " + routingPath + "providers/{$}", accessSigned, provide},
 	})
-	const served = "GET /routing/v1/providers/{cid}, GET /routing/v1/peers/{peer-id} or PUT /routing/v1/providers"
-	notServed := newErrorHandler(http.StatusNotImplemented, "this request is not served, expected "+served)
 	for _, path := range []string{"providers", "providers/{cid}", "peers/{id}", "ipns/{name}", "dht/closest/peers/{key}"} {
 		mux.Handle(routingPath+path, notServed)
 	}
-	mux.Handle("PUT "+routingPath+"ipns/{name}", a.recordIPNSCall(notServed))
 	mux.Handle("/", newErrorHandler(http.StatusBadRequest, "unknown path, expected "+served))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Allow-Methods", "GET, OPTIONS")
+		header.Set("Access-Control-Allow-Methods", methods)
 		header.Set("Access-Control-Expose-Headers", "Retry-After, "+partialHeader)
 		if r.Method == http.MethodOptions {
 			header.Set("Access-Control-Allow-Headers", "*")
@@ -60,12 +66,18 @@ func (a *api) newRoutingHandler() http.Handler {
 	})
 }
 
-// findProviders passes the providers of the CID in the path to response.
-func (a *api) findProviders(r *http.Request, options lookup.Options, response *recordResponse) error {
+func parseContentTarget(r *http.Request) (recordTarget, error) {
 	id, err := contentid.Parse(r.PathValue("cid"))
-	if err != nil {
-		return err
-	}
+	return recordTarget{kind: providersKind, text: id.String(), key: id.Hash()}, err
+}
+
+func parsePeerTarget(r *http.Request) (recordTarget, error) {
+	key, err := parsePeerKey(r.PathValue("id"))
+	return recordTarget{kind: peersKind, text: cid.NewCidV1(cid.Libp2pKey, key).String(), key: key}, err
+}
+
+// findProviders passes the providers of a multihash to response.
+func (a *api) findProviders(ctx context.Context, key []byte, options lookup.Options, response *recordResponse) error {
 	options.Limit = jsonLimit
 	if response.isStream || response.filter.hasAddressFilter {
 		options.Limit = searchLimit
@@ -78,7 +90,7 @@ func (a *api) findProviders(r *http.Request, options lookup.Options, response *r
 			response.add(provider)
 		}
 	}
-	result, err := a.peer.Find(r.Context(), id.Hash(), options)
+	result, err := a.peer.Find(ctx, key, options)
 	if err != nil {
 		return err
 	}
@@ -91,16 +103,12 @@ func (a *api) findProviders(r *http.Request, options lookup.Options, response *r
 	return checkOutcome(result)
 }
 
-// findPeer passes the address record of the peer in the path to response. That
+// findPeer passes the address record of a peer to response. That
 // is the peer's own provider record for its peer id, which nobody else can sign.
-func (a *api) findPeer(r *http.Request, options lookup.Options, response *recordResponse) error {
-	key, err := parsePeerKey(r.PathValue("id"))
-	if err != nil {
-		return err
-	}
+func (a *api) findPeer(ctx context.Context, key []byte, options lookup.Options, response *recordResponse) error {
 	// The lookup runs to its end, because a later reply can have newer addresses.
 	options.Limit = searchLimit
-	result, err := a.peer.Find(r.Context(), key, options)
+	result, err := a.peer.Find(ctx, key, options)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func TestRoutingMapsEveryOutcome(t *testing.T) {
 	}{
 		{newFinder(lookup.Found, provider), "", 200, jsonType, "max-age=300,", `{"Providers":[` + record + "]}\n"},
 		{newFinder(lookup.Found, provider), ndjsonType + ";q=0, */*", 200, jsonType, "max-age=300,", `{"Providers":[` + record + "]}\n"},
-		{newFinder(lookup.Found, provider, provider), streamAccept, 200, ndjsonType, "max-age=0,", record + "\n" + record + "\n"},
+		{newFinder(lookup.Found, provider, provider), streamAccept, 200, ndjsonType, "max-age=15,", record + "\n" + record + "\n"},
 		{newFinder(lookup.NotFound), "*/*", 200, jsonType, "max-age=15,", `{"Providers":[]}` + "\n"},
 		{newFinder(lookup.NotFound), streamAccept, 200, ndjsonType, "max-age=15,", ""},
 		{newFinder(lookup.Unavailable), "", 503, jsonType, "no-store", `{"error":"unavailable: "}` + "\n"},

@@ -27,6 +27,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/survey"
+	"github.com/wayfern/wayfern/internal/upstream"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -91,6 +92,8 @@ type Config struct {
 	SystemMetrics prometheus.Gatherer
 	// GetWarning, which may be nil, returns one more warning for a peer's status, or "".
 	GetWarning func() string
+	// Upstreams, which may be nil, adds other routers' records to those of /routing/v1, and serves IPNS.
+	Upstreams *upstream.Routers
 	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.
 	ProvideCallState store.State
 	// Public and Admin map more http.ServeMux patterns to their handlers. Every

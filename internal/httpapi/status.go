@@ -57,7 +57,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
 	status.UpgradeWarning = describeUpgradeNeed(&status, snapshot.UpgradeNotice)
 	status.UnreadyReasons, status.Warnings = a.explainUnreadiness(&status), listWarnings(&status)
-	for _, getWarning := range []func() string{a.provideRefusals.getWarning, a.ipnsRefusals.getWarning, a.config.GetWarning} {
+	for _, getWarning := range []func() string{a.provideRefusals.getWarning, a.ipnsRefusals.getWarning, a.config.Upstreams.GetWarning, a.config.GetWarning} {
 		if getWarning == nil {
 			continue
 		}

@@ -21,7 +21,7 @@ func TestBulkLookupSharesRequestsAndSendsOnlyPrefixes(t *testing.T) {
 	n.Run(5 * time.Second)
 	for _, reader := range []*simulation.Node{n.OldClient, n.AddPeer(config.RoleClient, simtest.NewVersion)} {
 		n.WaitUntilReady()
-		readCount, maxPrefixLength := 0, 0
+		readCount := 0
 		n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 			query, isQuery := message.(*wire.Query)
 			if !isQuery || from != reader.Endpoint || query.Read == nil {
@@ -31,13 +31,15 @@ func TestBulkLookupSharesRequestsAndSendsOnlyPrefixes(t *testing.T) {
 				t.Errorf("%s sent %+v in keyspace %d, expected only prefixes in v1", reader.Name, query.Read, query.Context.Keyspace)
 			}
 			for _, prefix := range append([]keyspace.Prefix{query.Prefix}, query.Read.MorePrefixes...) {
-				maxPrefixLength = max(maxPrefixLength, prefix.Len())
+				if expected := reader.Peer.Router.NewQuery(simtest.OldVersion, keyspace.Position{}).Prefix.Len(); prefix.Len() > expected {
+					t.Errorf("%s sent a prefix of %d bits, expected the %d of a single lookup", reader.Name, prefix.Len(), expected)
+				}
 			}
 		}
 		n.ExpectBulkOutcome(reader, stored, lookup.Found)
 		n.ExpectBulkOutcome(reader, absent, lookup.NotFound)
-		if expected := reader.Peer.Router.NewQuery(simtest.OldVersion, keyspace.Position{}).Prefix.Len(); readCount > len(stored)+len(absent) || maxPrefixLength > expected {
-			t.Errorf("%s sent %d reads with prefixes of up to %d bits, expected under one for each id, and %d bits", reader.Name, readCount, maxPrefixLength, expected)
+		if readCount > len(stored)+len(absent) {
+			t.Errorf("%s sent %d reads, expected under one for each id", reader.Name, readCount)
 		}
 	}
 }

@@ -1,0 +1,263 @@
+// Package upstream asks other Delegated Routing V1 endpoints on behalf of a gateway. They see
+// every CID, peer id and IPNS name, and nothing of the gateway's callers. See journal/upstream-routers.md.
+package upstream
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// maxRequestCount keeps a router that hangs from occupying all lookups of the gateway.
+	maxRequestCount = 1024
+	// lateRouterTimeout is how long a reply that has something waits for the remaining routers.
+	lateRouterTimeout = 2 * time.Second
+	// ShortLifetime is the cache lifetime that the specification suggests for an empty reply.
+	ShortLifetime = 15 * time.Second
+	maxLifetime   = 48 * time.Hour
+	// loopHeader (RFC 8586) names the gateways that a request has passed, at most maxHopCount.
+	loopHeader, loopPrefix, maxHopCount = "Cdn-Loop", "wayfern-", 8
+	// warningDuration is how long a router's last failure stays in the status.
+	warningDuration = 10 * time.Minute
+)
+
+var (
+	// ErrLoop refuses a request that this gateway has sent itself.
+	ErrLoop = errors.New("the request has already passed this gateway, or too many others")
+	// ErrNotServed means that no router serves this kind of request.
+	ErrNotServed = errors.New("no upstream router serves this request")
+	errBusy      = fmt.Errorf("%d requests to it are running, which is the limit", maxRequestCount)
+	errLate      = errors.New("it was still answering after the other sources")
+)
+
+// Routers is the upstream endpoints of one gateway. It is safe for concurrent use.
+type Routers struct {
+	routers []*router
+	client  *http.Client
+	timeout time.Duration
+	// loopName is random, so that it does not identify the peer.
+	loopName string
+	requests *prometheus.CounterVec
+}
+
+type router struct {
+	// number is the position in the configuration, from 1. Callers get only that.
+	number       int
+	baseURL      *url.URL
+	requestCount atomic.Int64
+	// failure is nil if the last request succeeded.
+	failure atomic.Pointer[failure]
+}
+
+type failure struct {
+	err  error
+	time time.Time
+}
+
+// NewRouters returns routers that each get timeout for a request.
+func NewRouters(baseURLs []*url.URL, timeout time.Duration, registry prometheus.Registerer) *Routers {
+	r := &Routers{timeout: timeout, loopName: loopPrefix + rand.Text()}
+	r.client = &http.Client{
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 64 << 10},
+		// A redirect would show the request to a host that the operator has not chosen.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	r.requests = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "wayfern_upstream_requests_total", Help: "Requests to upstream routers, by host and result."}, []string{"host", "result"})
+	for index, baseURL := range baseURLs {
+		r.routers = append(r.routers, &router{number: index + 1, baseURL: baseURL})
+		r.requests.WithLabelValues(baseURL.Host, "failed")
+	}
+	registry.MustRegister(r.requests)
+	return r
+}
+
+// GetWarning names each router whose last request has failed recently, or returns "". r may be nil.
+func (r *Routers) GetWarning() string {
+	var warnings []string
+	for index := 0; r != nil && index < len(r.routers); index++ {
+		router := r.routers[index]
+		if last := router.failure.Load(); last != nil && time.Since(last.time) < warningDuration {
+			warnings = append(warnings, fmt.Sprintf("upstream router %d (%s) failed, so absent content gets 503: %v", router.number, router.baseURL.Host, last.err))
+		}
+	}
+	return strings.Join(warnings, "; ")
+}
+
+// request is what each router gets.
+type request struct {
+	method string
+	// path follows /routing/v1/.
+	path   []string
+	query  url.Values
+	header http.Header
+	body   []byte
+	// isOptional means that a router need not implement the request.
+	isOptional bool
+}
+
+// Summary is how the routers have answered one request.
+type Summary struct {
+	// Err names a router that has failed or not finished. An empty result then proves nothing.
+	Err error
+	// Lifetime is how long the answers may be cached.
+	Lifetime time.Duration
+	// servedCount is the routers that have answered completely.
+	servedCount int
+}
+
+// Call is one request to all routers.
+type Call struct {
+	cancel context.CancelCauseFunc
+	ended  chan struct{}
+	// mutex guards summary.
+	mutex   sync.Mutex
+	summary Summary
+}
+
+// start sends q to every router. read gets each response with the status 200 or 404, concurrently.
+func (r *Routers) start(ctx context.Context, incoming http.Header, q request, read func(*http.Response) error) (*Call, error) {
+	hops := slices.DeleteFunc(strings.FieldsFunc(strings.Join(incoming.Values(loopHeader), ","), isListSeparator), func(name string) bool {
+		return !strings.HasPrefix(name, loopPrefix) || len(name) != len(r.loopName)
+	})
+	if len(hops) >= maxHopCount || slices.Contains(hops, r.loopName) {
+		return nil, ErrLoop
+	}
+	q.header.Set(loopHeader, strings.Join(append(hops, r.loopName), ", "))
+	q.header.Set("User-Agent", "wayfern")
+	c := &Call{ended: make(chan struct{}), summary: Summary{Lifetime: maxLifetime}}
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	var workers sync.WaitGroup
+	for _, router := range r.routers {
+		workers.Go(func() {
+			lifetime, err := r.send(ctx, router, q, read)
+			if err != nil && ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+			r.recordResult(router, err, ctx.Err() != nil)
+			c.addResult(router, lifetime, err)
+		})
+	}
+	go func() {
+		workers.Wait()
+		close(c.ended)
+	}()
+	return c, nil
+}
+
+func isListSeparator(r rune) bool { return r == ',' || r == ' ' }
+
+func (r *Routers) send(ctx context.Context, router *router, q request, read func(*http.Response) error) (lifetime time.Duration, err error) {
+	defer router.requestCount.Add(-1)
+	if router.requestCount.Add(1) > maxRequestCount {
+		return ShortLifetime, errBusy
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	target := router.baseURL.JoinPath(append([]string{"routing", "v1"}, q.path...)...)
+	target.RawQuery = q.query.Encode()
+	outgoing, err := http.NewRequestWithContext(ctx, q.method, target.String(), bytes.NewReader(q.body))
+	if err != nil {
+		return ShortLifetime, errors.New("the request is invalid")
+	}
+	outgoing.Header = q.header.Clone()
+	response, err := r.client.Do(outgoing)
+	if err != nil {
+		return ShortLifetime, errors.Unwrap(err) // without the URL, which has the CID
+	}
+	defer response.Body.Close()
+	switch status := response.StatusCode; {
+	case status == http.StatusLoopDetected: // an earlier gateway of this request has that router's records
+		return 0, ErrNotServed
+	case q.isOptional && (status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed):
+		return maxLifetime, ErrNotServed
+	case status != http.StatusOK && status != http.StatusNotFound:
+		return ShortLifetime, fmt.Errorf("it answered with status %d", status)
+	}
+	if lifetime, err = parseLifetime(response.Header), read(response); err != nil {
+		return min(lifetime, ShortLifetime), err
+	}
+	_, _ = io.CopyN(io.Discard, response.Body, 4<<10) // the connection is reused only after the end of the body
+	return lifetime, nil
+}
+
+// recordResult blames no router for a request that the gateway or its caller has ended.
+func (r *Routers) recordResult(router *router, err error, isCanceled bool) {
+	result := "answered"
+	switch {
+	case err == nil:
+		router.failure.Store(nil)
+	case errors.Is(err, ErrNotServed):
+		result = "not_served"
+	case isCanceled || errors.Is(err, errTruncated):
+		result = "cut_off"
+	default:
+		result = "failed"
+		router.failure.Store(&failure{err, time.Now()})
+	}
+	r.requests.WithLabelValues(router.baseURL.Host, result).Inc()
+}
+
+func (c *Call) addResult(router *router, lifetime time.Duration, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch c.summary.Lifetime = min(c.summary.Lifetime, lifetime); {
+	case err == nil:
+		c.summary.servedCount++
+	case !errors.Is(err, ErrNotServed):
+		// The cause may name internal hosts, so only the status has it.
+		c.summary.Err = cmp.Or(c.summary.Err, fmt.Errorf("upstream router %d has failed or not finished", router.number))
+	}
+}
+
+// Wait returns once every router has ended, which is soon after hasResult is closed.
+func (c *Call) Wait(hasResult <-chan struct{}) Summary {
+	select {
+	case <-c.ended:
+	case <-hasResult:
+		select {
+		case <-c.ended:
+		case <-time.After(lateRouterTimeout):
+		}
+	}
+	c.cancel(errLate)
+	<-c.ended
+	return c.summary
+}
+
+// parseLifetime returns what remains of the time for which a shared cache may keep a response.
+func parseLifetime(header http.Header) time.Duration {
+	directives := map[string]string{}
+	for _, directive := range strings.FieldsFunc(strings.ToLower(strings.Join(header.Values("Cache-Control"), ",")), isListSeparator) {
+		name, value, _ := strings.Cut(directive, "=")
+		if name == "no-store" || name == "no-cache" || name == "private" {
+			return 0
+		}
+		directives[name] = strings.Trim(value, `"`)
+	}
+	lifetime := ShortLifetime
+	if text := cmp.Or(directives["s-maxage"], directives["max-age"]); text != "" {
+		lifetime = parseSeconds(text)
+	}
+	return max(lifetime-parseSeconds(header.Get("Age")), 0)
+}
+
+// parseSeconds returns 0 for a malformed number.
+func parseSeconds(text string) time.Duration {
+	seconds, _ := strconv.ParseUint(text, 10, 64) // the highest value after an overflow
+	return time.Duration(min(seconds, uint64(maxLifetime/time.Second))) * time.Second
+}
