@@ -147,6 +147,11 @@ func TestOfflinePeerFollowsARebuildByAnAddedOperator(t *testing.T) {
 	if err := runRebuild(n, n.Coordinators[0], revision); err != nil {
 		t.Fatal(err)
 	}
+	for _, server := range n.GetServers() { // until then it passes on the earlier revision, which has the operator too
+		if !n.WaitUntil(time.Minute, func() bool { return server.Peer.Router.Network.RebuildEpoch != 0 }) {
+			t.Fatalf("%s has not followed the rebuild", server.Name)
+		}
+	}
 	n.OldClient.Start()
 	if !n.WaitUntil(time.Minute, func() bool { return n.OldClient.Peer.Router.Network.RebuildEpoch == revision.RebuildEpoch }) {
 		t.Errorf("the client has the configuration %+v", n.OldClient.Peer.GetStatus().Configuration)
