@@ -1,6 +1,6 @@
 # Bug 238: the step to new-only lifted the rate limit of a first announce
 
-State: partly fixed; the rest tried and failed
+State: fixed
 
 **Found by** a model that tested the fix of [bug 202](bug-202-fill-slower-than-the-leases.md), which caused it, on real processes (`step_lifts_rate_without_fill.py`).
 
@@ -20,13 +20,10 @@ A model that tested the later fixes found a worse case. That expiry stays at the
 
 An id that an old provider has added since its start, and not yet converted, needs only the last condition. Every other deferral keeps its expiry, and no serial is left out of a deadline. A write that starts under an expired lease confirms nothing, so it no longer lowers the schedule's expiries.
 
-**What is left.**
+That left announces that span a step, pages without those acknowledgements, and downgrades, which got 11 times their limit in `downgrade_lifts_rate.py`.
 
-- An announce that is running when its keyspace becomes required, or during a fill, keeps the expiry of its first deferral. Some of its ids are in the other keyspace alone, and the provider does not know which. Its status says `is_at_risk`, and at new-only it can lose its limit: `announce_spans_both_steps.py --long-prefer-new` had peaks of 4.4 to 9.0 MB/s. Such an announce must exceed the limit, though by less.
-- One page without those acknowledgements has the same effect until the announce ends.
-- So does a write that starts when little of its lease is left, after long conversions or a long write in the other keyspace. So does a restart of an old provider that has unconverted ids.
-- A provider that is downgraded in new-only gets the limit of a whole fill, 11 times its own in `downgrade_lifts_rate.py`, although only conversions are due. A model that tested the clients found this. A lower limit would lose records if v2 does lack them, which the provider learns only after the conversions.
+**Second fix.** The [table of unconfirmed ids](provider-backlog.md) keeps two times for a row: its expiry in its own keyspace, and the deadline of a fill. Ids that may be in v1 alone have only the second, which is set when v1 writes stop, and counts only their bytes. Leases that arrive later clear a deferred row's expiry. A downgrade counts the bytes of its conversions, and those of records once a page shows that holders lack them.
 
-**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` and `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` are expected to fail.
+**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` and `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` fail without the second.
 
-**Cost.** If all holders lose a record that was added after a long announce began, the status shows no risk for it until that announce has ended.
+**Cost.** If all holders lose a record that was added after a long announce began, the status shows no risk for it until that announce has ended. The status is still conservative for an old provider that restarts with unconverted ids, since other software may have stored those.

@@ -241,7 +241,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | fixed |
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
-| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | partly fixed; the rest tried and failed |
+| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | fixed |
 | [239](bug-239-failed-renewal-postpones-a-fill.md) | a failed renewal postponed the deadline of a fill | fixed |
 | [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | fixed |
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -218,7 +219,7 @@ func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Resu
 				}
 				isWithdrawn = isWithdrawn || placements[version][i].IsWithdrawn
 				if required.Contains(version) {
-					expiry = getEarlier(expiry, leases[version].Find(id).Expiry)
+					expiry = backlog.GetEarlier(expiry, leases[version].Find(id).Expiry)
 				}
 			}
 			if results[i].IsStored = confirmed.ContainsAll(required) && !isWithdrawn; isWithdrawn && !options.isReplacement {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -23,7 +24,7 @@ type Bulk struct {
 	fresh, existing segment
 	// list has all of them while they fit one Provide, which needs no sweep.
 	list    multihashList
-	pending *pendingSet
+	pending *backlog.Row
 
 	isBusy, isClosed bool
 }
@@ -55,9 +56,9 @@ func (b *Bulk) Add(multihashes [][]byte, done func(error)) {
 	p := b.provider
 	p.startWaitingWithdrawals()
 	if b.isBusy = true; b.pending == nil {
-		b.pending = p.trackAddition(0)
+		b.pending = p.beginAddition(0)
 	}
-	b.pending.count += len(multihashes)
+	b.pending.Count += len(multihashes)
 	p.editCatalog(func(e *edit) error {
 		if err := checkCallSize(len(multihashes)); err != nil {
 			return err
@@ -70,14 +71,14 @@ func (b *Bulk) Add(multihashes [][]byte, done func(error)) {
 		return nil
 	}, func(err error) {
 		if err != nil {
-			p.addUnlisted(*b.pending)
+			p.addFailed(*b.pending)
 		}
-		b.pending.count = b.fresh.count + b.existing.count
+		b.pending.Count = b.fresh.count + b.existing.count
 		b.finishCall()
 		done(err)
 	})
 	// A sweep needs every conversion, which ends their pacing. Fewer ids need no sweep.
-	p.updateIndexes(b.pending.count > MaxCallSize)
+	p.updateIndexes(b.pending.Count > MaxCallSize)
 }
 
 // classify runs in an edit, while the host's callbacks leave b alone.
@@ -134,9 +135,9 @@ func (b *Bulk) Flush(done func(Progress, error)) {
 	finish := func(err error) {
 		if pending != nil {
 			if err != nil {
-				b.provider.addUnlisted(*pending)
+				b.provider.addFailed(*pending)
 			}
-			b.provider.untrack(pending)
+			b.provider.endSending(pending)
 		}
 		b.progress.ProcessedCount = b.progress.AcceptedCount
 		b.progress.UnconfirmedCount = b.progress.AcceptedCount - b.progress.StoredCount
@@ -147,11 +148,10 @@ func (b *Bulk) Flush(done func(Progress, error)) {
 		b.sweep(fresh, false, func() { b.sweep(existing, true, func() { finish(nil) }) })
 		return
 	}
-	b.provider.announceProvided(multihashes, writeOptions{timeout: b.timeout}, func(_ int, item store.Provided, result Result) {
+	b.provider.announceAndRetry(multihashes, writeOptions{timeout: b.timeout}, func(item store.Provided, result Result) {
 		if result.IsStored {
 			b.progress.StoredCount++
 		} else {
-			b.provider.addUnconfirmed(item, 0)
 			b.progress.addSample(item.Multihash)
 		}
 		for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
@@ -165,7 +165,7 @@ func (b *Bulk) sweep(ids segment, isRenewal bool, done func()) {
 		done()
 		return
 	}
-	s := &sweep{provider: b.provider, serials: ids.bounds, members: ids.members, isRenewal: isRenewal, timeout: b.timeout}
+	s := &sweep{provider: b.provider, area: backlog.NewSerialArea(ids.bounds.First, ids.bounds.Last), members: ids.members, isRenewal: isRenewal, timeout: b.timeout}
 	processedCount := b.progress.ProcessedCount
 	s.onProgress = func() {
 		b.progress.ProcessedCount = max(b.progress.ProcessedCount, processedCount+s.getProcessedCount())

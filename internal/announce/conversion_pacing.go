@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
@@ -19,30 +20,30 @@ type conversionPacing struct {
 	delaySum time.Duration
 }
 
-// getMaxLapDuration returns the milliseconds for a lap. A fill shares one interval with its conversions.
-func (r *rotation) getMaxLapDuration() int64 {
-	interval := r.provider.timing.interval
-	if r.resendCount == 0 {
-		return interval
+// getLapTiming returns that of the present lap. A fill shares one interval with its conversions.
+func (r *rotation) getLapTiming() lapTiming {
+	t := lapTiming{timing: &r.provider.timing, isFill: r.isFilling(), maxDuration: r.provider.timing.interval}
+	if t.isFill {
+		t.maxDuration -= min(r.conversionPacing.delaySum.Milliseconds(), t.interval/conversionDivisor)
 	}
-	return interval - min(r.conversionPacing.delaySum.Milliseconds(), interval/conversionDivisor)
+	return t
 }
 
 // paceMissingConversions follows resumeRotations. Software of a later version saves no conversions, so
 // after a downgrade its rotation starts over as a fill. Otherwise a retry converts the pending ids.
 func (p *Provider) paceMissingConversions(saved *savedState) error {
 	for _, r := range p.rotations[p.getVersion()+1:] {
-		if r == nil || r.resendCount > 0 {
+		if r == nil || r.isFilling() {
 			continue
 		}
 		unconverted, err := p.Catalog.ListUnconverted(r.version, minResendPageSize)
 		if err != nil {
 			return fmt.Errorf("load the unconverted ids: %w", err)
 		}
-		isDowngrade := saved.orderedVersion < keyspace.MaxVersion
-		if len(unconverted) == minResendPageSize && (isDowngrade || saved.pending.firstSerial == 0 || unconverted[0].Serial < saved.pending.firstSerial) {
-			r.startResending()
-			p.updateFillDeadline()
+		isDowngrade, failed := saved.orderedVersion < keyspace.MaxVersion, p.backlog.Sum(backlog.Failed|backlog.Deferred, backlog.NewKeyspaceArea(r.version))
+		if len(unconverted) == minResendPageSize && (isDowngrade || failed.State == 0 || unconverted[0].Serial < failed.Serials.First) {
+			r.startFill(backlog.Unconverted)
+			p.inheritExpiries()
 		}
 	}
 	return nil
@@ -52,8 +53,8 @@ func (p *Provider) paceMissingConversions(saved *savedState) error {
 // otherwise continues the rotation when the next ones are due.
 func (r *rotation) convertChunk(c *converter, done func(error)) {
 	p, pacing, startTime := r.provider, &r.conversionPacing, r.provider.Router.Uptime()
-	remaining := time.UnixMilli(r.getDeadline(&p.timing, r.getEarliestExpiry())).Sub(p.getNow())
-	if pacing.endTime == 0 && r.resendCount > 0 {
+	remaining := time.UnixMilli(r.getLapTiming().getDeadline(r.getEarliestExpiry())).Sub(p.getNow())
+	if pacing.endTime == 0 && r.isFilling() {
 		pacing.duration = max(min(remaining, p.Router.Network.ReannounceInterval), 0) / conversionDivisor
 		pacing.endTime = startTime + pacing.duration
 	}
@@ -64,7 +65,7 @@ func (r *rotation) convertChunk(c *converter, done func(error)) {
 		delay = min(time.Duration(float64(pacing.duration)*float64(chunkSize)/float64(catalogCount)), p.Router.Network.ReannounceInterval/bucketCount)
 	}
 	// A fill that is not overdue has no records yet that a conversion could delay. A retained rotation has.
-	canOmit := !p.isRequired(r.version) || r.resendCount == 0 || remaining <= 0
+	canOmit := !p.isRequired(r.version) || !r.isFilling() || remaining <= 0
 	r.updateIndex(c, chunkSize, canOmit, func(isCurrent bool, err error) {
 		switch {
 		case isCurrent || err != nil:

@@ -3,9 +3,9 @@ package announce
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -15,9 +15,6 @@ import (
 
 // maxPageSize bounds the items in memory. Up to it, a server gets one batch.
 const maxPageSize = 1 << 16
-
-// allSerials selects the whole catalog.
-var allSerials = record.SerialRange{First: 1, Last: math.MaxUint64}
 
 // page is the selected items whose offsets are from first to last, in one region.
 type page struct {
@@ -34,6 +31,8 @@ type pager struct {
 	version  keyspace.Version
 	// serials selects the items.
 	serials record.SerialRange
+	// lastOffset ends the last page.
+	lastOffset uint64
 
 	// splitSerial, if not 0, is a serial that no lease spans: each lies below it or starts from it.
 	splitSerial uint64
@@ -49,6 +48,15 @@ type pager struct {
 	leases []*record.Lease
 }
 
+func (p *Provider) newPager(area backlog.Area) pager {
+	return pager{provider: p, version: area.Keyspace, serials: area.Serials, lastOffset: area.Offsets.Last}
+}
+
+// newArea returns the selected items at offsets.
+func (g *pager) newArea(offsets backlog.OffsetRange) backlog.Area {
+	return backlog.Area{Keyspace: g.version, Offsets: offsets, Serials: g.serials}
+}
+
 func (g *pager) isSelected(item store.Provided) bool {
 	return g.serials.First <= item.Serial && item.Serial <= g.serials.Last
 }
@@ -61,8 +69,8 @@ func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err err
 	var exists bool
 	scan := func() error {
 		return p.scanIndex(g.version, start, func(itemOffset uint64, item store.Provided) bool {
-			offset, exists = itemOffset, g.isSelected(item)
-			return !exists
+			offset, exists = itemOffset, g.isSelected(item) && itemOffset <= g.lastOffset
+			return !exists && itemOffset <= g.lastOffset
 		})
 	}
 	if g.indexLimit == 0 {
@@ -76,10 +84,10 @@ func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err err
 // load returns up to about maxCount items from first, the result of a seek, to
 // the end of its region. The page may be empty.
 func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
-	p, result := g.provider, &page{first: first, last: math.MaxUint64}
+	p, result := g.provider, &page{first: first, last: g.lastOffset}
 	read := func(v *view.View, _ []identity.Endpoint) {
 		if v != nil {
-			result.regionStart, result.last = record.GetOffset(v.Prefix.First()), record.GetOffset(v.Prefix.Last())
+			result.regionStart, result.last = record.GetOffset(v.Prefix.First()), min(record.GetOffset(v.Prefix.Last()), g.lastOffset)
 		}
 		// The expiry is fixed before the catalog is read, so an id that is withdrawn
 		// meanwhile gets none later than a lifetime after its withdrawal.

@@ -32,14 +32,14 @@ func (p *Provider) FollowParameters() {
 // FollowProbeInterval shortens the waits that began under a longer probe interval.
 func (p *Provider) FollowProbeInterval() {
 	delay := host.Jitter(p.Router, p.Router.Network.ProbeInterval)
-	p.backlog.retryTime = min(p.backlog.retryTime, p.Router.Uptime()+delay)
-	timers := []*host.Timer{p.backlog.timer, p.finalLeases.timer, p.saveTimer}
+	p.retrier.retryTime = min(p.retrier.retryTime, p.Router.Uptime()+delay)
+	timers := []*host.Timer{p.retrier.timer, p.finalLeases.timer, p.saveTimer}
 	if p.catalogCheckTimer != nil {
 		timers = append(timers, p.catalogCheckTimer)
 	}
 	for _, r := range p.rotations {
 		if r != nil {
-			timers = append(timers, r.timer, r.leaseRetry.timer)
+			timers = append(timers, r.timer, r.leaseSender.timer)
 		}
 	}
 	for _, timer := range timers {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
@@ -43,13 +44,12 @@ type Provider struct {
 	startSerial uint64
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial  uint64
-	pending     map[*pendingSet]bool
-	deferral    deferral
 	throttle    *writer.Throttle
 	isIndexing  [keyspace.MaxVersion + 1]bool
 	converters  [keyspace.MaxVersion + 1]*converter
 	queue       queue
-	backlog     backlog
+	backlog     backlog.Table
+	retrier     retrier
 	finalLeases finalLeaseSender
 	withdrawals withdrawalSender
 	baseCopies  baseCopies
@@ -70,11 +70,8 @@ type Provider struct {
 	// catalogStartTimes has the uptime at which each running operation of offloadCatalog began.
 	catalogStartTimes map[*time.Duration]bool
 	// catalogCheckTimer is nil until this run has started a catalogCheck.
-	catalogCheckTimer *host.Timer
-	// fillDeadline is kept without a MaxRate too, which a restart may set. getUnfinishedFill discards an outdated one.
-	fillDeadline        *fillDeadline
+	catalogCheckTimer   *host.Timer
 	nextRateWarningTime time.Duration
-	watermark           serialWatermark
 }
 
 // NewProvider loads the saved state, which blocks, and resumes from it. It extends
@@ -88,15 +85,14 @@ func NewProvider(config Config) (*Provider, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the withdrawn ids: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, catalogStartTimes: map[*time.Duration]bool{}}
+	p := &Provider{Config: config, passes: map[*pass]bool{}, catalogStartTimes: map[*time.Duration]bool{}}
 	p.throttle = writer.NewThrottle(config.Router, p.getRateLimit)
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.startSerial = saved.serial
-	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses, requested: serialSet{}}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
-	p.backlog = backlog{timer: host.NewTimer(p.Router, p.checkBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
+	p.retrier = retrier{provider: p, timer: host.NewTimer(p.Router, p.retrier.checkTime)}
 	p.finalLeases = finalLeaseSender{provider: p, timer: host.NewTimer(p.Router, p.finalLeases.startPass)}
 	if len(withdrawn) > 0 {
 		p.finalLeases.schedulePass()
@@ -130,10 +126,6 @@ func NewProvider(config Config) (*Provider, error) {
 		if err := p.paceMissingConversions(&saved); err != nil {
 			return nil, err
 		}
-		// The pending ids include stored ones after a failed renewal or a change of addresses.
-		if p.addUnlisted(saved.pending); saved.pending.expiry != 0 || saved.pending.firstSerial == allSerials.First {
-			p.retryAllLeases()
-		}
 		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now())}
 		if !p.isCurrentOrigin(saved.originHash) {
 			p.signer.outdatedExpiry, check.saved.outdatedExpiry = saved.highestExpiry, saved.highestExpiry
@@ -163,7 +155,7 @@ func (p *Provider) isRetained(version keyspace.Version) bool {
 	if version == keyspace.BaseVersion || p.rotations[version] == nil || base == nil || !p.Router.Directory.GetPolicy().Populated.Contains(version) {
 		return false
 	}
-	return base.resendCount > 0 || p.getPending().expiry != 0 || p.getDeferred().expiry != 0
+	return p.mayLackStoredIDs(keyspace.BaseVersion) || p.backlog.Sum(backlog.AllStates, wholeCatalog).Expiry != 0
 }
 
 // Provide adds multihashes to the catalog and announces them. done gets one

@@ -127,14 +127,16 @@ func (p *Provider) announceCalls(calls []call, list multihashList, release func(
 // report one result for each item, or else onFailure.
 func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(), send func(b batch, report func([]Result))) {
 	var b batch
-	pending := p.trackAddition(len(list.items))
+	pending := p.beginAddition(len(list.items))
 	report := func(results []Result) {
+		var failed []uint64
 		for i, item := range b.items {
 			if !results[i].IsStored {
-				p.addUnconfirmed(item, 0)
+				failed = append(failed, item.Serial)
 			}
 		}
-		p.untrack(pending)
+		p.addFailedSerials(failed)
+		p.endSending(pending)
 		for _, c := range calls {
 			callResults := make([]Result, len(c.multihashes))
 			for i, multihash := range c.multihashes {
@@ -154,21 +156,11 @@ func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(),
 			send(b, report)
 			return
 		}
-		p.addUnlisted(*pending)
-		p.untrack(pending)
+		p.addFailed(*pending)
+		p.endSending(pending)
 		onFailure()
 		for _, c := range calls {
 			c.done(nil, fmt.Errorf("add to the catalog: %w", err))
 		}
 	})
-}
-
-// trackAddition precedes an edit that adds up to count ids, so that they are
-// announced even after a crash.
-func (p *Provider) trackAddition(count int) *pendingSet {
-	p.startRotations()
-	p.checkEmptyStart()
-	set := p.track(pendingSet{firstSerial: p.lastSerial + 1, count: count})
-	p.markSending(set)
-	return set
 }

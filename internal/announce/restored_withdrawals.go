@@ -62,7 +62,7 @@ func (p *Provider) adoptWithdrawals(version keyspace.Version, items []store.Prov
 func (p *Provider) replaceWithdrawnItems(items []store.Provided) {
 	var requested [][]byte
 	var newSerials []uint64
-	removedCount, pending := 0, p.track(pendingSet{firstSerial: p.lastSerial + 1, count: len(items)})
+	removedCount, pending := 0, p.beginAddition(len(items))
 	p.editCatalog(func(e *edit) error {
 		multihashes := make([][]byte, len(items))
 		for i, item := range items {
@@ -94,10 +94,10 @@ func (p *Provider) replaceWithdrawnItems(items []store.Provided) {
 		if err != nil {
 			p.reportCatalogError("cannot adopt withdrawals", err)
 		}
-		for i := 0; i < len(newSerials) && err == nil; i++ {
-			p.addUnconfirmed(store.Provided{Multihash: requested[i], Serial: newSerials[i]}, 0)
+		if err == nil {
+			p.addFailedSerials(newSerials)
 		}
-		p.untrack(pending)
+		p.endSending(pending)
 	})
 }
 

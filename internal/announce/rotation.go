@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -30,8 +31,8 @@ type rotation struct {
 	timer *host.Timer
 	// dueTime is that of the page that is awaited or under way, or 0.
 	dueTime int64
-	// isResending means that holders lacked records of the last page, or may lack those of the next.
-	isResending bool
+	// hasPushed means that holders lacked records of the last page.
+	hasPushed bool
 	// hasFailed means that the last page could not be prepared.
 	hasFailed bool
 	// maxPageExpiry bounds what the present page may record. Ids that were added since
@@ -42,16 +43,15 @@ type rotation struct {
 	// isConversionStalled means that an update of the index is running, for which pages no longer wait.
 	isConversionStalled bool
 	conversionPacing    conversionPacing
-	leaseRetry          *leaseRetry
-	// verification is never nil. The present page counts for it if pageVerification is the same lap.
-	verification, pageVerification *verificationLap
+	leaseSender         *leaseSender
+	// The present page replaces the rows in replacedStates that were added by pageNumber.
+	replacedStates backlog.State
+	pageNumber     backlog.Number
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
-	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
-	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
-	r.leaseRetry, r.verification = newLeaseRetry(r), newVerificationLap()
-	r.updateVerification()
+	r := &rotation{schedule: s, pager: p.newPager(backlog.NewKeyspaceArea(version))}
+	r.timer, r.leaseSender, p.rotations[version] = host.NewTimer(p.Router, r.step), newLeaseSender(p, r.pager), r
 	remaining := time.UnixMilli(s.getEarliestExpiry()).Sub(p.getNow())
 	r.timer.Schedule(min(p.Router.Network.ReannounceInterval/bucketCount/bucketCount, max(remaining/4, 0)))
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
@@ -75,38 +75,30 @@ func (p *Provider) startRotations() {
 			}
 			s.capExpiries(p.getInheritedExpiry(version))
 		}
-		if r := p.addRotation(version, *s); s.freshUntil == 0 {
-			r.startResending()
-		} else if p.isRequired(version) { // the catalog is empty
-			r.verification.remainingCount = 0
+		r := p.addRotation(version, *s)
+		if s.freshUntil == 0 {
+			r.startFill(backlog.Unfilled)
 		}
+		r.updateRows()
 	}
-}
-
-// getInheritedExpiry returns the time by which version must have the records that it lacks:
-// their earliest expiry in the other keyspaces. Readers may rely on version alone after that.
-func (p *Provider) getInheritedExpiry(version keyspace.Version) int64 {
-	expiry := int64(math.MaxInt64)
-	for _, r := range p.rotations {
-		if r != nil && r.version != version {
-			expiry = min(expiry, r.getEarliestExpiry())
-		}
-	}
-	return expiry
 }
 
 // inheritExpiries gives every required keyspace a rotation, and a deadline for the records that it lacks.
 func (p *Provider) inheritExpiries() {
 	p.startRotations()
 	for _, r := range p.rotations {
-		if r == nil {
-			continue
-		}
-		if r.updateVerification(); p.isRequired(r.version) {
-			r.capUnfilledExpiries(p.getInheritedExpiry(r.version))
+		if r != nil {
+			r.updateRows()
 		}
 	}
-	p.updateFillDeadline()
+	p.setFillDeadlines()
+	for _, r := range p.rotations {
+		if r != nil && !p.isRequired(r.version) {
+			for _, row := range p.backlog.Remove(backlog.Failed|backlog.Deferred, r.version) {
+				p.cancelRetry(row)
+			}
+		}
+	}
 }
 
 // followPolicy adapts the rotations to a new policy. It must run before any write is
@@ -153,18 +145,22 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 		version := keyspace.Version(index)
 		r := p.addRotation(version, *s)
-		if saved.verifications != nil && saved.verifications[version] != nil {
-			r.verification = saved.verifications[version]
-		}
 		if version > saved.orderedVersion { // the buckets are of another order
 			r.setExpiries(r.getEarliestExpiry())
-			r.startResending()
+			r.startFill(backlog.Unfilled)
 		}
 	}
-	if p.fillDeadline = saved.fillDeadline; saved.watermark != nil {
-		p.watermark = *saved.watermark
+	for _, row := range saved.rows {
+		if row.Keyspace == backlog.AllKeyspaces || p.rotations[row.Keyspace] != nil {
+			p.backlog.Add(*row)
+		}
 	}
 	p.inheritExpiries()
+	p.retrier.schedule()
+	// The retry has stored ids after a failed renewal or a change of addresses.
+	if sum := p.backlog.Sum(backlog.Failed|backlog.Deferred, wholeCatalog); sum.Expiry != 0 || sum.Serials.First == backlog.AllSerials.First {
+		p.addAllUnleased()
+	}
 }
 
 // checkRotations follows jumps of the clock, and warns of records that may lapse.
@@ -182,19 +178,12 @@ func (p *Provider) checkRotations() {
 	}
 }
 
-// startResending begins a lap that expects holders to lack the records.
-func (r *rotation) startResending() {
-	r.resendCount, r.freshUntil, r.isResending, r.hasFailed = bucketCount+1, 0, true, false
-	r.cursorTime = min(r.cursorTime, r.provider.getNow().UnixMilli())
-	r.provider.scheduleSave()
-}
-
 // noteSkippedKeyspaces follows a write, whose items may be missing from the
 // keyspaces that the policy has dropped and may name again.
 func (p *Provider) noteSkippedKeyspaces() {
 	for _, r := range p.rotations {
 		if r != nil && !p.isWritten(r.version) {
-			r.startResending()
+			r.startFill(backlog.Unfilled)
 		}
 	}
 }
@@ -205,8 +194,7 @@ func (p *Provider) noteUnannouncedKeyspaces() {
 	p.noteSkippedKeyspaces()
 	for _, r := range p.rotations {
 		if r != nil && !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(r.version) {
-			r.resendCount, r.freshUntil, r.isResending = bucketCount+1, 0, true
-			p.scheduleSave()
+			r.addFill(backlog.Unfilled)
 		}
 	}
 }
@@ -215,7 +203,7 @@ func (p *Provider) noteUnannouncedKeyspaces() {
 func (r *rotation) recordFullRenewal(expiry int64) {
 	network := r.provider.Router.Network
 	r.setExpiries(expiry)
-	r.hasFailed, r.resendCount = false, 0
+	r.hasFailed = false
 	r.postponeLap(network, time.UnixMilli(expiry).Add(-network.RecordLifetime))
 	r.provider.scheduleSave()
 }
@@ -223,6 +211,7 @@ func (r *rotation) recordFullRenewal(expiry int64) {
 // remove ends r. A page that is under way then records nothing.
 func (r *rotation) remove() {
 	r.provider.rotations[r.version] = nil
+	r.provider.backlog.Remove(backlog.AllStates&^backlog.Sending, r.version)
 	r.provider.scheduleSave()
 }
 
@@ -233,7 +222,7 @@ func (r *rotation) step() {
 	switch {
 	case r.isRemoved():
 		return
-	case p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0:
+	case p.Catalog.GetCount() == 0 && !p.backlog.Has(backlog.Sending|backlog.Failed, wholeCatalog):
 		r.remove()
 		return
 	case !p.isWritten(r.version) && p.Router.Policy.IsChecked(): // the schedule is that of other software
@@ -244,7 +233,7 @@ func (r *rotation) step() {
 		r.timer.Schedule(p.Router.Network.ReannounceInterval / freshDivisor)
 		return
 	}
-	r.maxPageExpiry, r.pageVerification = math.MaxInt64, p.getActiveVerification(r.version)
+	r.maxPageExpiry, r.replacedStates, r.pageNumber = math.MaxInt64, p.getReplacedStates(r.version), p.backlog.GetNumber()
 	r.cursorTime = min(r.cursorTime, p.getNow().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
 	c := p.getConverter(r.version)
 	if c == nil {
@@ -291,14 +280,14 @@ func (r *rotation) seekPage(start uint64) {
 			r.seekPage(0)
 		case err != nil || !exists:
 			r.retryLater(err)
-		case !r.wait(r.getDueTime(&r.provider.timing, offset, r.getMaxLapDuration())):
+		case !r.wait(r.getDueTime(r.getLapTiming(), offset)):
 			pageSize := maxPageSize
-			if r.isResending {
+			if r.hasPushed || r.isFilling() {
 				// A page can take longer than resendSlot, so the next one also has what became due meanwhile.
 				slot := resendSlot + r.provider.getNow().Sub(time.UnixMilli(r.dueTime))
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
-			r.setSplitSerial(getEarlier(r.provider.getFirstDeferredSerial(), r.firstUnconvertedSerial))
+			r.setSplitSerial(backlog.GetEarlier(r.provider.findLongTransfer(r.version), r.firstUnconvertedSerial))
 			r.load(offset, pageSize, r.renewPage)
 		}
 	})
@@ -327,11 +316,8 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
 	next := previous
 	next.advance(loaded.last, expiry)
-	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(&p.timing, startTime, r.getMaxLapDuration()) * float64(time.Millisecond))
+	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(r.getLapTiming(), startTime) * float64(time.Millisecond))
 	finish := func() {
-		if r.pageVerification == r.verification {
-			r.verification.advance(r.cursor, loaded.last, isSkipped)
-		}
 		r.advance(loaded.last, min(expiry, r.maxPageExpiry))
 		r.cursorTime = startTime + slot.Milliseconds()
 		p.scheduleSave()
@@ -345,53 +331,68 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	options := writeOptions{isRenewal: true, timeout: min(stallTimeout, DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
 	// The leases precede a transfer. The backlog, for which no page waits, sends what is unconfirmed by this deadline.
 	options.transferDeadline = p.Router.Uptime() + options.spread + stallTimeout
-	r.writePage(loaded.batch, options, previous.getEarliestExpiry(), func(hasPushed, hasFailure bool) {
-		if r.isRemoved() {
-			return
+	r.writePage(loaded.batch, options, func(parts []pagePart) {
+		if !r.isRemoved() {
+			r.recordPage(loaded, parts, previous.getEarliestExpiry())
+			finish()
+			p.noteSkippedKeyspaces()
 		}
-		r.isResending = hasPushed || r.resendCount > 0
-		if finish(); hasFailure && !p.isRequired(r.version) { // the next lap retries it
-			r.resendCount = bucketCount + 1
-		} else if hasFailure {
-			r.leaseRetry.addRange(offsetRange{loaded.first, loaded.last})
-		}
-		p.noteSkippedKeyspaces()
 	})
 }
 
-// writePage renews items that were confirmed until confirmedExpiry. In a required
-// keyspace, those that stay unconfirmed go to the backlog or to a deferral.
-func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int64, done func(hasPushed, hasFailure bool)) {
-	p, parts := r.provider, []batch{b}
+// pagePart is the items of a page below splitSerial, or the others, which get only their leases.
+type pagePart struct {
+	batch
+	placements []writer.Placement
+}
+
+func (r *rotation) writePage(b batch, options writeOptions, done func([]pagePart)) {
+	parts, hasPushed := []pagePart{{batch: b}}, false
 	if r.splitSerial != 0 {
 		lower, upper := b.split(r.splitSerial)
-		parts = []batch{lower, upper}
+		parts = []pagePart{{batch: lower}, {batch: upper}}
 	}
-	hasPushed, placements := false, make([][]writer.Placement, len(parts))
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
 		partOptions := options
 		partOptions.sendsOnlyLeases = index > 0
-		placements[index] = p.write(r.version, parts[index], partOptions, func(hasPartPushed bool) {
+		parts[index].placements = r.provider.write(r.version, parts[index].batch, partOptions, func(hasPartPushed bool) {
 			hasPushed = hasPushed || hasPartPushed
 			finish()
 		})
 	}, func() {
-		// A sweep skips the running page of a fill, so the retries are added only as the cursor passes it.
-		r.deferUnconverted(confirmedExpiry)
-		hasFailure := r.firstUnconvertedSerial != 0 && !p.isRequired(r.version)
-		for index, part := range parts {
-			for i, item := range part.items {
-				switch hasFailure = hasFailure || placements[index][i].NeedsRetry(); {
-				case !placements[index][i].NeedsRetry() || !p.isRequired(r.version):
-				case index > 0 && r.isRenewedIfStored(item.Serial, placements[index][i], confirmedExpiry):
-					p.addDeferred(item.Serial, 0)
-				case index > 0:
-					p.addDeferred(item.Serial, confirmedExpiry)
-				default:
-					p.addUnconfirmed(item, confirmedExpiry)
-				}
-			}
-		}
-		done(hasPushed, hasFailure)
+		r.hasPushed = hasPushed
+		done(parts)
 	})
+}
+
+// recordPage replaces the rows from the cursor to the end of loaded by its unconfirmed items, which were confirmed until confirmedExpiry.
+func (r *rotation) recordPage(loaded *page, parts []pagePart, confirmedExpiry int64) {
+	p, passed := r.provider, backlog.OffsetRange{First: r.cursor, Last: loaded.last}
+	if r.deferUnconverted(confirmedExpiry); loaded.first < r.cursor { // no item lies between the cursor and the wraparound
+		p.backlog.Subtract(r.replacedStates, r.newArea(backlog.OffsetRange{First: r.cursor, Last: math.MaxUint64}), r.pageNumber)
+		passed.First = 0
+	}
+	replaced := p.backlog.Subtract(r.replacedStates, r.newArea(passed), r.pageNumber)
+	for index, part := range parts {
+		row := p.newUnconfirmedRow(r.version, part.items, func(index int) bool { return part.placements[index].NeedsRetry() })
+		if row.Count == 0 {
+			continue
+		}
+		if !p.isRequired(r.version) {
+			r.addFill(backlog.Unfilled)
+			continue
+		}
+		row.State, row.Expiry = backlog.Failed, confirmedExpiry
+		if row.Inherit(replaced.Sum(backlog.AllStates, row.Area)); index > 0 {
+			row.State = backlog.Deferred
+		}
+		needsLeases := func(placed writer.Placement) bool { return placed.NeedsRetry() && !p.isRenewedIfStored(placed) }
+		if index > 0 && row.Expiry > p.getNow().UnixMilli() && !slices.ContainsFunc(part.placements, needsLeases) {
+			row.Expiry, row.LastExpiry = 0, 0 // the schedule has their new expiry
+		} else {
+			r.leaseSender.add(backlog.OffsetRange{First: loaded.first, Last: loaded.last})
+		}
+		p.backlog.Add(row)
+		p.retrier.schedule()
+	}
 }

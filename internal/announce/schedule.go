@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 )
@@ -28,9 +29,6 @@ type schedule struct {
 	// freshUntil is the start of a lap whose items were all announced just before.
 	// It is 0 once the cursor has passed a page.
 	freshUntil int64
-	// resendCount is the buckets that must be passed before holders can be
-	// expected to have the records. Their expiries are those of another keyspace.
-	resendCount int
 }
 
 func (s *schedule) Code(c *codec.Codec) {
@@ -41,7 +39,6 @@ func (s *schedule) Code(c *codec.Codec) {
 	}
 	codec.Uint(c, &s.openExpiry)
 	codec.Uint(c, &s.freshUntil)
-	codec.Uint(c, &s.resendCount)
 }
 
 func getBucket(offset uint64) int { return int(offset >> (64 - bucketBitCount)) }
@@ -49,11 +46,19 @@ func getBucket(offset uint64) int { return int(offset >> (64 - bucketBitCount)) 
 // getFraction returns the share of the keyspace from one offset up to another, with wraparound.
 func getFraction(from, to uint64) float64 { return math.Ldexp(float64(to-from), -64) }
 
+// lapTiming is the timing of a lap.
+type lapTiming struct {
+	*timing
+	isFill bool
+	// maxDuration is in milliseconds.
+	maxDuration int64
+}
+
 // getDeadline returns when items that last until expiry are overdue. Until then,
 // they outlast an outage of the lifetime minus the re-announce interval. A lap that
 // fills a keyspace has inherited one early expiry for all items, and stays paced.
-func (s *schedule) getDeadline(t *timing, expiry int64) int64 {
-	if s.resendCount > 0 {
+func (t lapTiming) getDeadline(expiry int64) int64 {
+	if t.isFill {
 		return expiry - t.getMargin(expiry)
 	}
 	return expiry - t.getSafeOutage(expiry)
@@ -79,62 +84,51 @@ func (s *schedule) capExpiries(maxExpiry int64) {
 	s.openExpiry = min(s.openExpiry, maxExpiry)
 }
 
-// capUnfilledExpiries is capExpiries for the buckets that resendCount counts.
-func (s *schedule) capUnfilledExpiries(maxExpiry int64) {
-	for step := range min(s.resendCount, bucketCount) {
-		bucket := (getBucket(s.cursor) + step) % bucketCount
+// capExpiriesWithin is capExpiries for the buckets of offsets.
+func (s *schedule) capExpiriesWithin(offsets backlog.OffsetRange, maxExpiry int64) {
+	for bucket := getBucket(offsets.First); bucket <= getBucket(offsets.Last); bucket++ {
 		s.expiries[bucket] = min(s.expiries[bucket], maxExpiry)
 	}
-	if s.resendCount > bucketCount {
+	if offsets.First < s.cursor && getBucket(offsets.Last) >= getBucket(s.cursor) {
 		s.openExpiry = min(s.openExpiry, maxExpiry)
 	}
 }
 
-// findUnfilledEnd reports whether the lap that resendCount counts has certainly yet to pass offset,
-// and returns the last such offset before any wraparound. The lap's last bucket is also its first.
-func (s *schedule) findUnfilledEnd(offset uint64) (last uint64, isUnfilled bool) {
-	last = uint64(getBucket(s.cursor)+s.resendCount-1)<<(64-bucketBitCount) - 1
-	if isUnfilled = s.resendCount > 1 && offset-s.cursor <= last-s.cursor; last < offset {
-		last = math.MaxUint64
-	}
-	return last, isUnfilled
-}
-
 func (s *schedule) getEarliestExpiry() (earliest int64) {
 	for _, expiry := range s.expiries {
-		earliest = getEarlier(earliest, expiry)
+		earliest = backlog.GetEarlier(earliest, expiry)
 	}
 	return earliest
 }
 
 // getLapDuration returns the milliseconds for a lap at the lowest speed that,
 // from the cursor at startTime, passes every bucket by its deadline. It is 0 while
-// one is overdue, and at most maxDuration.
-func (s *schedule) getLapDuration(t *timing, startTime, maxDuration int64) float64 {
-	duration := float64(maxDuration)
+// one is overdue, and at most t.maxDuration.
+func (s *schedule) getLapDuration(t lapTiming, startTime int64) float64 {
+	duration := float64(t.maxDuration)
 	passedShare := getFraction(0, s.cursor<<bucketBitCount) // of the cursor's bucket
 	for step := range bucketCount {
-		deadline := s.getDeadline(t, s.expiries[(getBucket(s.cursor)+step)%bucketCount])
+		deadline := t.getDeadline(s.expiries[(getBucket(s.cursor)+step)%bucketCount])
 		duration = min(duration, float64(deadline-startTime)*bucketCount/max(float64(step+1)-passedShare, 0x1p-53))
 	}
 	return max(duration, 0)
 }
 
 // getDueTime returns when the next item, which is at offset, is due.
-func (s *schedule) getDueTime(t *timing, offset uint64, maxLapDuration int64) int64 {
-	lapDuration := float64(maxLapDuration)
+func (s *schedule) getDueTime(t lapTiming, offset uint64) int64 {
+	lapDuration := float64(t.maxDuration)
 	if s.freshUntil != 0 { // all buckets have one deadline, at which no cursors must pile up
-		lapDuration = s.getLapDuration(t, s.cursorTime, maxLapDuration)
+		lapDuration = s.getLapDuration(t, s.cursorTime)
 	}
 	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*lapDuration)
-	return min(dueTime, s.getDeadline(t, s.expiries[getBucket(offset)]))
+	return min(dueTime, t.getDeadline(s.expiries[getBucket(offset)]))
 }
 
 // raiseEmptyExpiries follows a seek that found no item from the cursor up to offset. Those buckets
 // get the expiry of that item, at most maxExpiry, so that their own raises no false alarm.
 func (s *schedule) raiseEmptyExpiries(offset uint64, maxExpiry int64) {
 	next := min(s.expiries[getBucket(offset)], maxExpiry)
-	expiry := getEarlier(s.openExpiry, next) // the cursor's bucket also has a passed part
+	expiry := backlog.GetEarlier(s.openExpiry, next) // the cursor's bucket also has a passed part
 	for bucket := getBucket(s.cursor); bucket != getBucket(offset); bucket = (bucket + 1) % bucketCount {
 		s.expiries[bucket], expiry = max(s.expiries[bucket], expiry), next
 	}
@@ -148,12 +142,12 @@ func (s *schedule) advance(last uint64, expiry int64) {
 	}
 	for bucket := getBucket(s.cursor); bucket <= getBucket(last); bucket++ {
 		if expiry == 0 {
-			s.openExpiry = getEarlier(s.openExpiry, s.expiries[bucket])
+			s.openExpiry = backlog.GetEarlier(s.openExpiry, s.expiries[bucket])
 		} else {
-			s.openExpiry = getEarlier(s.openExpiry, expiry)
+			s.openExpiry = backlog.GetEarlier(s.openExpiry, expiry)
 		}
 		if bucket < getBucket(last) || getBucket(last+1) != bucket {
-			s.expiries[bucket], s.openExpiry, s.resendCount = s.openExpiry, 0, max(s.resendCount-1, 0)
+			s.expiries[bucket], s.openExpiry = s.openExpiry, 0
 		}
 	}
 	s.cursor = last + 1

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 )
@@ -44,7 +45,7 @@ func (p *Provider) leaseSpans(e *edit, serials []uint64) (leases []*record.Lease
 	for _, serial := range serials {
 		index := c.findIndex(serial)
 		if index == len(c.leases) || c.leases[index].Serials[0].First > serial {
-			bounds := allSerials
+			bounds := backlog.AllSerials
 			if index > 0 {
 				bounds.First = getLastSerial(c.leases[index-1]) + 1
 			}

@@ -108,7 +108,7 @@ func (c *catalogCheck) seekPosition(done func(*keyspace.Position, error)) {
 			return false
 		})
 	}
-	if r := p.rotations[c.version]; c.version <= p.getVersion() || r == nil || r.resendCount == 0 {
+	if r := p.rotations[c.version]; c.version <= p.getVersion() || r == nil || !r.isFilling() {
 		p.readIndex(c.version, scan, func(err error) { done(position, err) })
 		return
 	}

@@ -3,6 +3,7 @@ package announce
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
@@ -21,12 +22,12 @@ func (p *Provider) getRetryTimeout() time.Duration {
 func (r *rotation) getStallTimeout(fraction float64) time.Duration {
 	p, expiry := r.provider, r.getEarliestExpiry()
 	margin := p.timing.getMargin(expiry)
-	remaining := r.getDeadline(&p.timing, expiry) + margin/2 - p.getNow().UnixMilli()
+	remaining := r.getLapTiming().getDeadline(expiry) + margin/2 - p.getNow().UnixMilli()
 	return max(time.Duration(max(remaining, int64(fraction*float64(margin))))*time.Millisecond, p.Router.Network.RequestTimeout)
 }
 
 // updateIndex is converter.updateIndex. With canOmit, a conversion that fails or stalls
-// leaves its ids to a sweep, and done gets true as if the index were current.
+// leaves its ids to a retry, and done gets true as if the index were current.
 func (r *rotation) updateIndex(c *converter, chunkSize int, canOmit bool, done func(isCurrent bool, err error)) {
 	switch {
 	case !canOmit:
@@ -69,16 +70,45 @@ func (r *rotation) omitUnconverted(done func(isCurrent bool, err error)) {
 }
 
 // deferUnconverted leaves the ids that the present page omits, which were confirmed until
-// expiry, to a sweep. In a keyspace that is not required, it leaves them to the next lap.
+// expiry, to a retry. In a keyspace that is not required, it leaves them to the next lap.
 func (r *rotation) deferUnconverted(expiry int64) {
-	switch {
+	switch p := r.provider; {
 	case r.firstUnconvertedSerial == 0:
-	case r.provider.isRequired(r.version):
-		if r.firstUnconvertedSerial >= r.provider.startSerial && !r.mayLackSerial(r.firstUnconvertedSerial) {
-			expiry = 0 // this run stores no id in a required keyspace before it has saved the conversion
+	case p.isRequired(r.version):
+		row := backlog.Row{Area: r.newArea(backlog.AllOffsets), State: backlog.Deferred}
+		row.Serials.First = r.firstUnconvertedSerial
+		if r.firstUnconvertedSerial < p.startSerial { // this run stores no id in a required keyspace before it has saved the conversion
+			row.Expiry = expiry
 		}
-		r.provider.addDeferred(r.firstUnconvertedSerial, expiry)
+		row.FillDeadline = p.backlog.Sum(backlog.Paced, row.Area).FillDeadline
+		p.backlog.Add(row)
+		p.retrier.schedule()
 	default:
-		r.resendCount = bucketCount + 1
+		r.addFill(backlog.Unfilled)
 	}
+}
+
+// awaitConversions precedes a seek in a keyspace with a converter. It waits for no conversion
+// of a long transfer, and leaves those ids out of the page.
+func (r *rotation) awaitConversions(c *converter, done func(error)) {
+	p, firstTransferred := r.provider, r.provider.findLongTransfer(r.version)
+	r.indexLimit, r.firstUnconvertedSerial = p.lastSerial, 0
+	if firstTransferred == 0 {
+		r.convertChunk(c, done)
+		return
+	}
+	var unconverted []store.Provided
+	var err error
+	p.offloadCatalog(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
+		switch {
+		case err != nil || len(unconverted) == 0:
+			done(err)
+		case unconverted[0].Serial < firstTransferred:
+			r.convertChunk(c, done)
+		default:
+			r.firstUnconvertedSerial = unconverted[0].Serial
+			p.updateIndexes(true)
+			done(nil)
+		}
+	})
 }

@@ -1,10 +1,9 @@
 package announce
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/announce/writer"
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -33,47 +32,6 @@ func getFirstSerial(h host.Host, savedSerial uint64) uint64 {
 	return savedSerial + sharedSerialCount + 1 + h.Random().Uint64N(maxSerialJump)
 }
 
-// pendingSet describes ids that are not known to be stored.
-type pendingSet struct {
-	// firstSerial is at most their lowest serial, or 0 if there are none.
-	firstSerial uint64
-	// count is at least their number.
-	count int
-	// expiry is the earliest that was confirmed for any of them, in Unix
-	// milliseconds, or 0 if they are all new.
-	expiry int64
-}
-
-// getEarlier returns the lower value, where 0 stands for none.
-func getEarlier[T int64 | uint64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-func (s *pendingSet) merge(other pendingSet) {
-	*s = pendingSet{getEarlier(s.firstSerial, other.firstSerial), s.count + other.count, getEarlier(s.expiry, other.expiry)}
-}
-
-// track includes set in the saved state and the status, until untrack.
-func (p *Provider) track(set pendingSet) *pendingSet {
-	p.pending[&set] = true
-	return &set
-}
-
-func (p *Provider) untrack(set *pendingSet) {
-	delete(p.pending, set)
-	delete(p.deferral.transfers, set)
-	p.scheduleDeferredSweep()
-	// A restart before the save would repeat the announce.
-	if p.scheduleSave(); set.count > writer.MaxBlindRepeatCount {
-		p.saveTimer.Schedule(0)
-	}
-}
-
-func (p *Provider) getPending() (total pendingSet) {
-	for set := range p.pending {
-		total.merge(*set)
-	}
-	return total
-}
-
 // savedState lets a provider resume after a restart. It is saved with every
 // addition and lease, and soon after any other change.
 type savedState struct {
@@ -84,51 +42,42 @@ type savedState struct {
 	orderedVersion keyspace.Version
 	// originHash is that under which the rest holds.
 	originHash [8]byte
-	pending    pendingSet
+	rows       backlog.Snapshot
 	schedules  [keyspace.MaxVersion + 1]*schedule
 	// timing is nil unless it has a priorExpiry in the future.
 	timing *timing
 	// storedSerials is nil unless it has an unexpired one.
 	storedSerials *storedSerials
-	fillDeadline  *fillDeadline
-	watermark     *serialWatermark
-	verifications *verificationLaps
 	// baseCopies is nil once they have expired.
 	baseCopies *baseCopies
 }
 
 // These are the numbers of the codec.Extensions of savedState.
 const (
-	verificationExtension  = 0
 	timingExtension        = 2
 	storedSerialsExtension = 4
-	fillDeadlineExtension  = 6
-	watermarkExtension     = 8
 	baseCopiesExtension    = 10
 )
 
 func (s *savedState) Code(c *codec.Codec) {
-	formatVersion := c.FormatVersions("provider state", 2, 3)
+	formatVersion := c.FormatVersions("provider state", 2, 4)
 	codec.Uint(c, &s.serial)
 	codec.Uint(c, &s.sequence)
 	s.orderedVersion.Code(c)
 	c.Fixed(s.originHash[:])
-	codec.Uint(c, &s.pending.firstSerial)
-	codec.Uint(c, &s.pending.count)
-	codec.Uint(c, &s.pending.expiry)
+	if formatVersion < 4 {
+		s.decodeWithoutRows(c, formatVersion)
+		return
+	}
+	s.rows.Code(c)
 	for version := range s.schedules {
 		codec.Optional(c, &s.schedules[version])
 	}
-	if formatVersion > 2 {
-		codec.Uint(c, &s.highestExpiry)
-		codec.Uint(c, &s.outdatedExpiry)
-		codec.Extension(c, verificationExtension, &s.verifications)
-		codec.Extension(c, timingExtension, &s.timing)
-		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
-		codec.Extension(c, fillDeadlineExtension, &s.fillDeadline)
-		codec.Extension(c, watermarkExtension, &s.watermark)
-		codec.Extension(c, baseCopiesExtension, &s.baseCopies)
-	}
+	codec.Uint(c, &s.highestExpiry)
+	codec.Uint(c, &s.outdatedExpiry)
+	codec.Extension(c, timingExtension, &s.timing)
+	codec.Extension(c, storedSerialsExtension, &s.storedSerials)
+	codec.Extension(c, baseCopiesExtension, &s.baseCopies)
 }
 
 // edit is the provider as work that changes the catalog, or signs, sees it.
@@ -164,18 +113,15 @@ func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(re
 	return func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
-		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
-		e.state.pending.merge(p.getDeferred())
+		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), rows: p.backlog.NewSnapshot()}
 		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
-		e.state.fillDeadline, e.state.watermark = p.getUnfinishedFill(), p.advanceWatermark(e.state.pending)
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}
 		if p.baseCopies.expiry > e.now.UnixMilli() {
 			e.state.baseCopies = new(p.baseCopies)
 		}
-		e.state.verifications = p.copyVerificationLaps()
-		e.isFillPending = e.state.fillDeadline != nil && p.isBaseFillAwaited()
+		e.isFillPending = p.isBaseFillAwaited()
 		for version, r := range p.rotations {
 			if r != nil {
 				// After the clock is set back, a retry confirms an earlier expiry than its page had.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
@@ -31,15 +32,13 @@ type Status struct {
 }
 
 // noteWriteEnd keeps the cause of a required write that was not confirmed. cause may be nil.
-// A failed best-effort write has no retry, so it makes the next lap a fill.
 func (p *Provider) noteWriteEnd(version keyspace.Version, placements []writer.Placement, cause error) {
 	if slices.ContainsFunc(placements, func(placed writer.Placement) bool { return placed.IsConfirmed }) {
 		p.queue.progressTime = p.Router.Uptime()
 	}
 	index := slices.IndexFunc(placements, writer.Placement.NeedsRetry)
-	if r := p.rotations[version]; r != nil && index >= 0 && !p.isRequired(version) {
-		r.resendCount, r.freshUntil = bucketCount+1, 0
-		p.scheduleSave()
+	if index >= 0 && !p.isRequired(version) {
+		p.noteBestEffortFailure(version)
 	}
 	if index < 0 || !p.isRequired(version) {
 		return
@@ -53,10 +52,14 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []writer.Pl
 
 // getEarliestExpiry returns Status.EarliestExpiry in Unix milliseconds, or 0.
 func (p *Provider) getEarliestExpiry() int64 {
-	expiry := getEarlier(p.getPending().expiry, p.getDeferred().expiry)
+	unconfirmed := p.backlog.Sum(backlog.Sending|backlog.Failed|backlog.Deferred, wholeCatalog)
+	expiry := unconfirmed.Expiry
+	if unconfirmed.FillDeadline != backlog.NoDeadlineYet {
+		expiry = backlog.GetEarlier(expiry, unconfirmed.FillDeadline)
+	}
 	for _, r := range p.rotations {
 		if r != nil && p.isRequired(r.version) {
-			expiry = getEarlier(expiry, r.getEarliestExpiry())
+			expiry = backlog.GetEarlier(expiry, r.getEarliestExpiry())
 		}
 	}
 	return expiry
@@ -64,20 +67,20 @@ func (p *Provider) getEarliestExpiry() int64 {
 
 // observeBacklog returns Status.UnconfirmedCount, and keeps its peak.
 func (p *Provider) observeBacklog() int {
-	count := min(p.getPending().count, p.Catalog.GetCount())
+	count := min(p.backlog.Sum(backlog.Sending|backlog.Failed, wholeCatalog).Count, p.Catalog.GetCount())
 	p.peakUnconfirmedCount = max(p.peakUnconfirmedCount, count)
 	return count
 }
 
 // GetStatus returns a snapshot.
 func (p *Provider) GetStatus() Status {
-	pending, now, count := p.getPending(), p.getNow(), p.Catalog.GetCount()
+	now, count := p.getNow(), p.Catalog.GetCount()
 	status := Status{UnconfirmedCount: p.observeBacklog(), PendingWithdrawalCount: max(p.withdrawals.pendingCount, 0)}
 	status.PeakUnconfirmedCount = p.peakUnconfirmedCount
 	if expiry := p.getEarliestExpiry(); count > 0 && expiry != 0 {
 		status.EarliestExpiry = time.UnixMilli(expiry).UTC()
 		// A rotation that hurries reaches a record at the margin, so the warning comes a little later.
-		status.IsAtRisk = pending.expiry != 0 || expiry-now.UnixMilli() < p.timing.getMargin(expiry)*7/8
+		status.IsAtRisk = p.backlog.Sum(backlog.Sending|backlog.Failed, wholeCatalog).Expiry != 0 || expiry-now.UnixMilli() < p.timing.getMargin(expiry)*7/8
 	}
 	for _, r := range p.rotations {
 		status.IsAtRisk = status.IsAtRisk || r != nil && r.hasFailed && count > 0
@@ -85,7 +88,7 @@ func (p *Provider) GetStatus() Status {
 			status.RenewalLag = max(status.RenewalLag, now.Sub(time.UnixMilli(r.dueTime)))
 		}
 	}
-	if p.backlog.isRunning || status.IsAtRisk {
+	if p.retrier.state != retryIdle || status.IsAtRisk {
 		status.WriteError = p.writeError.Describe(p.Router, 2*p.Router.Network.ReannounceInterval/retryDivisor)
 	}
 	if status.UnconfirmedCount > 0 || status.IsAtRisk {

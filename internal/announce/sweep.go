@@ -4,29 +4,26 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
-// sweep announces the catalog's items within serials, as fast as the throttle
+// sweep announces the catalog's items in area, as fast as the throttle
 // allows. What is not confirmed goes to the backlog.
 type sweep struct {
 	provider *Provider
-	serials  record.SerialRange
+	area     backlog.Area
 	// members, if not nil, is the items that count in the results.
 	members   serialSet
 	isRenewal bool
 	timeout   time.Duration
-	// confirmedExpiry is the earliest that was confirmed for an item before, or 0.
+	// confirmedExpiry is the earliest that the schedules had for an item at the start, or 0.
 	confirmedExpiry int64
-	// canSkipBase means that all items are below the provider's watermark.
-	canSkipBase bool
 	// onProgress, if not nil, runs after each page.
 	onProgress func()
 
@@ -53,54 +50,31 @@ type pass struct {
 // start runs the sweep in every keyspace that the policy names.
 func (s *sweep) start(done func()) {
 	p := s.provider
-	if s.serials == allSerials { // what fails leaves the rotations' account for the backlog's
+	if s.area == wholeCatalog { // what fails leaves the rotations' account for the backlog's
 		s.confirmedExpiry = p.getEarliestExpiry()
 	}
 	a := &announcement{provider: p, done: done}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
-		started := &pass{version: version, expiry: getExpiry(p.Router.Network, p.getNow()), failed: serialSet{}}
-		s.passes[version], p.passes[started] = started, true
-		verification := p.getActiveVerification(version)
-		s.writePages(version, s.isRenewal || isRepeat, func() {
-			delete(p.passes, started)
-			if r := p.rotations[version]; r != nil && s.serials == allSerials && !started.hasOmitted {
-				if r.recordFullRenewal(started.expiry); verification == r.verification {
-					verification.remainingCount = 0
-				}
-			}
-			done()
-		})
+		s.startPass(version, s.isRenewal || isRepeat, done)
 	}
 	a.start()
 }
 
-func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
-
-// findFill returns the rotation whose paced fill of version stands in for the sweep, or nil. A retry of
-// failed renewals selects most of the catalog. Another keyspace serves its ids meanwhile,
-// unless version is complete, so that readers may ask it alone.
-func (s *sweep) findFill(version keyspace.Version) *rotation {
+// startPass runs the sweep in version.
+func (s *sweep) startPass(version keyspace.Version, isRenewal bool, done func()) {
 	p := s.provider
-	isBase := version == keyspace.BaseVersion
-	if isBase && !s.canSkipBase || p.Router.Directory.GetPolicy().Complete.Contains(version) {
-		return nil
-	}
-	isFilled := func(r *rotation) bool { return r != nil && r.resendCount == 0 && p.isRequired(r.version) }
-	if r := p.rotations[version]; r != nil && r.resendCount > 1 && s.confirmedExpiry != 0 && s.serials != allSerials && (isBase || slices.ContainsFunc(p.rotations[:], isFilled)) {
-		return r
-	}
-	return nil
+	started := &pass{version: version, expiry: getExpiry(p.Router.Network, p.getNow()), failed: serialSet{}}
+	s.passes[version], p.passes[started] = started, true
+	s.writePages(version, isRenewal, func() {
+		delete(p.passes, started)
+		if r := p.rotations[version]; r != nil && s.area == wholeCatalog && !started.hasOmitted {
+			r.recordFullRenewal(started.expiry)
+		}
+		done()
+	})
 }
 
-// skipUnfilled reports whether the sweep leaves the offsets from first to last to a fill.
-func (s *sweep) skipUnfilled(version keyspace.Version, first uint64) (last uint64, isSkipped bool) {
-	if fill := s.findFill(version); fill != nil {
-		if last, isSkipped = fill.findUnfilledEnd(first); isSkipped {
-			fill.capUnfilledExpiries(s.confirmedExpiry)
-		}
-	}
-	return last, isSkipped
-}
+func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
 
 // writePages loads a page while earlier ones are written, with bounded memory.
 func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()) {
@@ -108,67 +82,81 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	if !isRenewal { // signed records take more memory, and many requests anyway
 		pageSize /= 2
 	}
-	g := &pager{provider: p, version: version, serials: s.serials}
+	g := new(p.newPager(backlog.Area{Keyspace: version, Offsets: s.area.Offsets, Serials: s.area.Serials}))
+	if s.area.Offsets != backlog.AllOffsets && p.getConverter(version) != nil { // those ids have their conversions
+		g.indexLimit = p.lastSerial
+	}
 	pages := flow.NewPipeline(maxPageSize + 1)
-	finish := func(err error) {
-		if err != nil {
-			p.reportCatalogError("cannot prepare a page of the catalog", err)
-			p.addUnlisted(pendingSet{firstSerial: s.serials.First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
-		}
-		pages.Close(func() { p.Router.AfterFunc(0, done) })
-	}
+	finish := func() { pages.Close(func() { p.Router.AfterFunc(0, done) }) }
 	var loadPage func(cursor uint64)
-	writePage := func(loaded *page, err error) {
-		if err != nil {
-			finish(err)
-			return
-		}
-		if fill := s.findFill(version); fill != nil && loaded.first < fill.cursor && fill.cursor <= loaded.last {
-			loaded.last = fill.cursor - 1
-			loaded.items = loaded.items[:sort.Search(len(loaded.items), func(i int) bool { return record.GetOffset(p.locateItem(version, loaded.items[i])) > loaded.last })]
-		}
-		pages.Add(max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1), func(finishPage func()) {
-			var placements []writer.Placement
-			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
-				s.count(version, loaded.items, placements)
-				finishPage()
-			})
-		})
-		if loaded.last == math.MaxUint64 {
-			finish(nil)
-		} else {
-			pages.AwaitRoom(func() { loadPage(loaded.last + 1) })
-		}
-	}
 	loadPage = func(cursor uint64) {
 		if !p.isWritten(version) { // a keyspace that the policy has dropped gets no more pages
 			s.passes[version].hasOmitted = true
-			finish(nil)
+			finish()
 			return
 		}
+		offsets, number, states := backlog.OffsetRange{First: cursor, Last: g.lastOffset}, p.backlog.GetNumber(), p.getReplacedStates(version)
+		if g.indexLimit != 0 {
+			states = 0
+		}
+		writePage := func(loaded *page, err error) {
+			if err != nil {
+				p.reportCatalogError("cannot prepare a page of the catalog", err)
+				s.addFailure(backlog.Row{Area: g.newArea(offsets), Count: p.Catalog.GetCount()}, &backlog.Table{})
+				finish()
+				return
+			}
+			offsets.Last = loaded.last
+			pages.Add(max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1), func(finishPage func()) {
+				var placements []writer.Placement
+				placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
+					replaced := p.backlog.Subtract(states, g.newArea(offsets), number)
+					s.addFailure(p.newUnconfirmedRow(version, loaded.items, func(index int) bool { return !placements[index].IsConfirmed }), replaced)
+					s.count(version, loaded.items, placements)
+					finishPage()
+				})
+			})
+			if loaded.last == g.lastOffset {
+				finish()
+			} else {
+				pages.AwaitRoom(func() { loadPage(loaded.last + 1) })
+			}
+		}
 		g.seek(cursor, func(offset uint64, exists bool, err error) {
-			switch last, isSkipped := s.skipUnfilled(version, offset); {
-			case err != nil || !exists || isSkipped && last == math.MaxUint64:
-				finish(err)
-			case isSkipped:
-				loadPage(last + 1)
-			default:
+			switch {
+			case err != nil:
+				writePage(nil, err)
+			case exists:
 				g.load(offset, pageSize, writePage)
+			default:
+				p.backlog.Subtract(states, g.newArea(offsets), number)
+				finish()
 			}
 		})
 	}
-	loadPage(0)
+	loadPage(s.area.Offsets.First)
+}
+
+// addFailure schedules a retry of row, which inherits the deadlines of the rows that the sweep is retrying or has replaced.
+func (s *sweep) addFailure(row backlog.Row, replaced *backlog.Table) {
+	p := s.provider
+	switch {
+	case row.Count == 0:
+	case p.isRequired(row.Keyspace):
+		row.Expiry = s.confirmedExpiry
+		row.Inherit(p.backlog.Sum(backlog.Sending, row.Area))
+		row.Inherit(replaced.Sum(backlog.AllStates, row.Area))
+		p.addFailed(row)
+	default:
+		s.passes[row.Keyspace].hasOmitted = true
+		p.noteBestEffortFailure(row.Keyspace)
+	}
 }
 
 func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []writer.Placement) {
 	pass, isRequired := s.passes[version], s.provider.isRequired(version)
 	for i, item := range items {
 		isFailure := !placements[i].IsConfirmed && isRequired
-		if isFailure {
-			s.provider.addUnconfirmed(item, s.confirmedExpiry)
-		} else if !placements[i].IsConfirmed {
-			pass.hasOmitted = true
-		}
 		if !s.isMember(item.Serial) {
 			continue
 		}
@@ -226,7 +214,7 @@ func (s *sweep) addResults(progress *Progress, memberCount int) {
 // Renew announces the whole catalog now, without pacing.
 func (p *Provider) Renew(timeout time.Duration, done func(Progress)) {
 	progress := Progress{AcceptedCount: p.Catalog.GetCount()}
-	s := &sweep{provider: p, serials: allSerials, isRenewal: true, timeout: getTimeout(timeout)}
+	s := &sweep{provider: p, area: wholeCatalog, isRenewal: true, timeout: getTimeout(timeout)}
 	s.start(func() {
 		s.addResults(&progress, progress.AcceptedCount)
 		progress.ProcessedCount = progress.AcceptedCount

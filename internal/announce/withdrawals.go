@@ -3,6 +3,7 @@ package announce
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/store"
@@ -70,14 +71,14 @@ func (s *withdrawalSender) start(p *Provider) error {
 		if len(page) == 0 || err != nil {
 			return err
 		}
-		s.add(len(page), allSerials.First)
+		s.add(len(page), backlog.AllSerials.First)
 		minSerial = page[len(page)-1].Serial + 1
 	}
 }
 
 // add follows the addition of count pending withdrawals with nextSerial.
 func (s *withdrawalSender) add(count int, nextSerial uint64) {
-	s.pendingCount, s.minNextSerial, s.needsPass = s.pendingCount+count, getEarlier(s.minNextSerial, nextSerial), true
+	s.pendingCount, s.minNextSerial, s.needsPass = s.pendingCount+count, backlog.GetEarlier(s.minNextSerial, nextSerial), true
 	s.timer.Schedule(max(s.nextPassTime-s.provider.Router.Uptime(), 0))
 }
 

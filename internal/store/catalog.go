@@ -76,6 +76,8 @@ type Catalog interface {
 	ScanConverted(version keyspace.Version, start uint64, visit func(offset uint64, item Provided) bool) error
 	// ScanSerials visits the serials within bounds as maximal ascending ranges.
 	ScanSerials(bounds record.SerialRange, visit func(record.SerialRange) bool) error
+	// ScanItems visits the items whose serials are within each of ranges, by ascending serial.
+	ScanItems(ranges []record.SerialRange, visit func(Provided)) error
 	// GetCount returns the number of items without blocking.
 	GetCount() int
 }

@@ -1,11 +1,13 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
@@ -74,5 +76,19 @@ func (c *Catalog) ScanSerials(bounds record.SerialRange, visit func(record.Seria
 			}
 		}
 		visitOpen()
+	})
+}
+
+// ScanItems implements store.Catalog.
+func (c *Catalog) ScanItems(ranges []record.SerialRange, visit func(store.Provided)) error {
+	return c.database.View(func(reader kv.Reader) {
+		for _, r := range ranges {
+			for serial, multihash := range scanItemsAfter(reader, r.First-1) {
+				if serial > r.Last {
+					break
+				}
+				visit(store.Provided{Multihash: bytes.Clone(multihash), Serial: serial})
+			}
+		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -287,11 +286,9 @@ func TestLongFirstAnnounceThatSpansAStepIsNotAtRisk(t *testing.T) {
 	startThrottledAnnounce(n, n.NewClient, 3000, 4_000)
 	n.WaitForPhase("prefer-new")
 	status := findAlarm(n, n.NewClient, 2*n.Config.RecordLifetime)
-	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
-		if status != nil {
-			t.Errorf("the status at %v is %+v, expected no risk", n.Now(), *status)
-		}
-	})
+	if status != nil {
+		t.Errorf("the status at %v is %+v, expected no risk", n.Now(), *status)
+	}
 }
 
 func TestDowngradeWithPendingIDsKeepsStoredRecords(t *testing.T) {
@@ -339,14 +336,9 @@ func TestDowngradeKeepsARateLimitThatSufficesForItsConversions(t *testing.T) {
 	n.NewClient.Version = simtest.OldVersion
 	restartAtRate(n, n.NewClient, 3_000) // the conversions take about 70 s
 	rate := measureWriteRate(n, n.NewClient, 20*time.Second)
-	if rate == 0 {
-		t.Fatal("the provider sent no conversion")
+	if rate == 0 || rate > 4_500 {
+		t.Errorf("the provider sent %d B/s, expected 1 to 4500", rate)
 	}
-	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
-		if rate > 4_500 {
-			t.Errorf("the provider sent %d B/s, expected at most 4500", rate)
-		}
-	})
 }
 
 func TestMaxAnnounceRateHoldsWhenAnOldProviderRestartsWithUnconvertedIDs(t *testing.T) {

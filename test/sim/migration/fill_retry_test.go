@@ -132,16 +132,7 @@ func TestDeferredSweepCoversTheRunningPageOfAFill(t *testing.T) {
 	n.Run(14 * time.Second)
 	dropsEarly = false
 	n.Run(30 * time.Second)
-	// The fill has passed one range of positions, which may wrap around.
-	scheme, boundaryCount := simulation.GetScheme(simtest.NewVersion), 0
-	slices.SortFunc(late, func(a, b []byte) int { return scheme.Locate(a).Compare(scheme.Locate(b)) })
-	isStored := func(index int) bool { return len(n.GetHolders(simtest.NewVersion, late[index%len(late)])) > 0 }
-	for index := range late {
-		if isStored(index) != isStored(index+1) {
-			boundaryCount++
-		}
-	}
-	if boundaryCount != 2 {
-		t.Errorf("v2 lacks %d ranges of positions, expected 1; the status is %+v", boundaryCount/2, provider.Peer.GetStatus().Provider)
+	if count := n.CountLapsed(simtest.NewVersion, late); count > 0 {
+		t.Errorf("v2 lacks %d ids of the transfer, expected 0; the status is %+v", count, provider.Peer.GetStatus().Provider)
 	}
 }
