@@ -19,6 +19,9 @@ const (
 	maxUnansweredCount = 8
 	// queryPeriodCount replaces that one period for a query. It outlasts a lookup, so its retries add no attempts.
 	queryPeriodCount = 4
+	// After needlessSearchCount Pings that needed no relay, searches are searchPeriodCount request timeouts apart.
+	needlessSearchCount = 6
+	searchPeriodCount   = 2
 )
 
 // budget limits the attempts through new relays. Calls on a remembered route are free.

@@ -15,6 +15,8 @@ const (
 	// maxRelayCount is the relays that one call tries. With 15% of the links
 	// broken, each fails in 15% to 28% of the cases.
 	maxRelayCount = 4
+	// maxRefusalCount relays that do not reach a target show that it is slow or dead, unless links are known to be broken.
+	maxRefusalCount = 2
 	// maxTurnCount is the attempts through other coordinators that a call to a coordinator makes in addition.
 	maxTurnCount = 2
 	// handlingDivisor gives the share of a timeout that a handler may take before its route is tested.
@@ -42,6 +44,8 @@ type call struct {
 	cancelTimer func()
 	// newRelayCount counts the paths that the budget has paid for.
 	newRelayCount int
+	// refusalCount is the relays that have not reached the target either.
+	refusalCount int
 
 	firstPath   [1]identity.Endpoint
 	firstCancel [1]func()
@@ -166,9 +170,12 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed, ExpectedDelay: c.getReplyDelay(direct)}
 	c.cancels = append(c.cancels, host.Call(c.inner, relay, request, timeout+c.getSilenceDelay(relay), func(carried *wire.RelayReply, err error) {
 		if err != nil {
-			// Stale views list removed servers, which must not use up the attempts of live ones.
-			if failure, isFailure := errors.AsType[*wire.Failure](err); isPaid && isFailure && failure.Reason == wire.FailureForbidden && c.isQuery() {
+			switch failure, isFailure := errors.AsType[*wire.Failure](err); {
+			case !isPaid || !isFailure:
+			case failure.Reason == wire.FailureForbidden && c.isQuery(): // stale views list removed servers, which must not use up the attempts of live ones
 				c.getBudget(c.to).recordUnforwarded()
+			case failure.Reason == wire.FailureRefused && !c.isCoordinator(c.to.ID) && c.Uptime() >= c.brokenLinkEnd:
+				c.refusalCount++
 			}
 			c.handleRelayFailure(relay)
 			return
@@ -204,7 +211,7 @@ func (c *call) handleSilence() {
 		c.send(relay, c.getRemaining(), false)
 	case c.isPrompt():
 		c.tryNewPath()
-	case c.isCongested() && slices.Contains(c.paths, direct): // a Ping would only add to the load
+	case (c.isCongested() || !c.canSearch()) && slices.Contains(c.paths, direct): // a Ping would only add to the load
 		c.scheduleCheck(c.network.RequestTimeout / 4)
 	case c.canRelay(c.to):
 		c.awaitSearch()
@@ -265,7 +272,7 @@ func (c *call) tryNewPath() {
 		c.send(direct, c.getRemaining(), false)
 	}
 	r, hasRoute := c.routes.Peek(c.to)
-	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount >= maxRelayCount+c.countTurns(c.paths) {
+	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount >= maxRelayCount+c.countTurns(c.paths) || c.refusalCount >= maxRefusalCount {
 		return
 	}
 	if query, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
@@ -289,6 +296,11 @@ func (c *call) tryNewPath() {
 	}
 }
 
+// canSearch is false while this peer's overdue calls have lately been to slow servers, and not over broken links.
+func (c *call) canSearch() bool {
+	return c.isCoordinator(c.to.ID) || c.searchBudget.CanSpend(1, c.Uptime())
+}
+
 // awaitSearch sends the request on the path on which a Ping is answered, if that is
 // new. The calls to one target share the Ping, which outlasts those with a short timeout.
 func (c *call) awaitSearch() {
@@ -300,6 +312,13 @@ func (c *call) awaitSearch() {
 	h.startCall(c.inner, to, &wire.Ping{}, host.CallOptions{Timeout: h.network.RequestTimeout}, func(_ wire.Message, err error) {
 		waiting := h.searches[to]
 		delete(h.searches, to)
+		switch {
+		case !isAnswer(err) || h.isCoordinator(to.ID):
+		case h.IsRelayed(to):
+			h.searchBudget.Refund(1)
+		default:
+			h.searchBudget.Spend(1)
+		}
 		for _, c := range waiting {
 			switch relay := h.getRelay(to); {
 			case c.done == nil || c.getRemaining() <= 0:

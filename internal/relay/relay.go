@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -63,6 +64,10 @@ type Host struct {
 	// Calls to coordinators have their own budget and capacity, so that nothing else can cost a lease.
 	budget, controlBudget budget
 	load, controlLoad     load
+	// searchBudget pays for the Pings that their targets have answered directly, and so were merely slow.
+	searchBudget flow.Budget
+	// brokenLinkEnd is until when this peer is known to have a broken link.
+	brokenLinkEnd time.Duration
 }
 
 // NewHost wraps the host of the peer self.
@@ -71,6 +76,7 @@ func NewHost(inner host.Host, network *config.Network, self identity.PeerID) *Ho
 	return &Host{
 		Host: inner, network: network, self: self, random: rand.New(rand.NewPCG(binary.LittleEndian.Uint64(self[:]), 0)), routes: routes, searches: map[identity.Endpoint][]*call{},
 		budget: newBudget(network.RequestTimeout, 1), controlBudget: newBudget(network.RenewInterval, maxRelayCount),
+		searchBudget: flow.Budget{Rate: 1 / (searchPeriodCount * network.RequestTimeout.Seconds()), Burst: needlessSearchCount, MaxDebt: 1},
 	}
 }
 

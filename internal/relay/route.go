@@ -36,6 +36,9 @@ type route struct {
 	triedRelays []identity.PeerID
 	// attemptTime is that of the latest attempt through a new relay.
 	attemptTime time.Duration
+	// This peer forwards nothing to the target before forwardTime, after forwardFailureCount timeouts in a row.
+	forwardTime         time.Duration
+	forwardFailureCount int
 }
 
 // appendRecent appends value, and keeps the last maxCount elements.
@@ -101,6 +104,14 @@ func (h *Host) recordSilence(target identity.Endpoint) {
 	}
 }
 
+// recordForwardTimeout keeps the callers of a slow target from adding to its load through this relay.
+func (h *Host) recordForwardTimeout(target identity.Endpoint) {
+	if r, now := h.getRoute(target), h.Uptime(); now >= r.forwardTime {
+		r.forwardTime = now + flow.GetBackoff(h.network.RequestTimeout/4, h.network.RequestTimeout, r.forwardFailureCount)
+		r.forwardFailureCount++
+	}
+}
+
 // recheckLink pings target directly if that is due. The first recheck is at the
 // first use of a route, because one lost packet may have caused it.
 func (h *Host) recheckLink(target identity.Endpoint) {
@@ -109,7 +120,9 @@ func (h *Host) recheckLink(target identity.Endpoint) {
 		return
 	}
 	r.recheckTime = now + flow.GetBackoff(h.network.RequestTimeout, maxRecheckInterval, r.recheckCount)
-	r.recheckCount++
+	if r.recheckCount++; r.recheckCount > 1 { // the last one has failed
+		h.brokenLinkEnd = now + 2*maxRecheckInterval
+	}
 	h.Host.Call(target, &wire.Ping{}, host.CallOptions{Timeout: h.getAttemptTimeout(target, direct)}, func(_ wire.Message, err error) {
 		if isAnswer(err) {
 			h.recordReply(target, direct)

@@ -13,6 +13,8 @@ import (
 const (
 	// maxForwardTimeout bounds how long a caller can make a relay hold a request.
 	maxForwardTimeout = time.Minute
+	// minForwardTimeoutDivisor gives the share of a request timeout below which a timeout says nothing about the target.
+	minForwardTimeoutDivisor = 5
 	// The limits of a load leave room in the host's queue for the other one.
 	maxPendingCount = 4096
 	maxPendingBytes = 6 << 20
@@ -86,7 +88,7 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 	switch r, hasRoute := h.routes.Peek(target); {
 	case target.ID == h.self || !h.isListed(target) || h.isCoordinator(h.self) && !h.isCoordinator(target.ID):
 		reply(wire.NewFailure(wire.FailureForbidden, "this peer does not relay to %s", target))
-	case hasRoute && (r.relay != direct || h.Uptime() < r.retryTime):
+	case hasRoute && (r.relay != direct || h.Uptime() < max(r.retryTime, r.forwardTime)):
 		reply(wire.NewFailure(wire.FailureRefused, "the relay has no direct link to %s", target))
 	default:
 		if reply = pending.reserve(caller.Address, len(request.Sealed), reply); reply == nil {
@@ -95,9 +97,13 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 		// request has the timeout of its first transmission, which may have been lost.
 		timeout := min(request.GetTimeout(), cmp.Or(caller.Timeout, maxForwardTimeout), maxForwardTimeout)
 		host.Call(inner, target, &wire.Relayed{Origin: caller.Address, Sealed: request.Sealed}, timeout, func(carried *wire.RelayReply, err error) {
+			if errors.Is(err, host.ErrTimeout) && timeout >= h.network.RequestTimeout/minForwardTimeoutDivisor && !h.isCoordinator(target.ID) {
+				h.recordForwardTimeout(target)
+			}
 			if err != nil {
 				reply(wire.NewFailure(wire.FailureRefused, "relay to %s: %v", target.Address, err))
 			} else {
+				h.routes.Remove(target)
 				reply(carried)
 			}
 		})
