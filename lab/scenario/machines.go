@@ -20,6 +20,8 @@ type Machines struct {
 	PeerCount      int      `json:"peers,omitempty"`
 	CoreCount      int      `json:"cores,omitempty"`
 	Speed          float64  `json:"speed,omitempty"`
+	SlowShare      float64  `json:"slow_share,omitempty"`
+	SlowFactor     float64  `json:"slow_factor,omitempty"`
 	PacketTime     Duration `json:"packet_time,omitempty"`
 	QueueLength    int      `json:"queue_length,omitempty"`
 	BytesPerSecond float64  `json:"bytes_per_second,omitempty"`
@@ -37,7 +39,7 @@ func (m *Machines) GetModel() *world.Machines {
 	}
 	return &world.Machines{
 		CoreCount: cmp.Or(m.CoreCount, 1), Speed: cmp.Or(m.Speed, 1), PacketTime: cmp.Or(m.PacketTime, defaultPacketTime).Get(),
-		QueueLength: m.QueueLength, BytesPerSecond: m.BytesPerSecond,
+		SlowShare: m.SlowShare, SlowFactor: cmp.Or(m.SlowFactor, 1), QueueLength: m.QueueLength, BytesPerSecond: m.BytesPerSecond,
 	}
 }
 
@@ -46,6 +48,8 @@ func (v validator) checkMachines() {
 		requireRange(v, "peers", m.PeerCount, 0, maxCount)
 		requireRange(v, "cores", m.CoreCount, 0, 1024)
 		requireRange(v, "speed", cmp.Or(m.Speed, 1), 0.0001, 1000)
+		requireRange(v, "slow_share", m.SlowShare, 0, 1)
+		requireRange(v, "slow_factor", cmp.Or(m.SlowFactor, 1), 0.0001, 1)
 		requireRange(v, "packet_time", m.PacketTime, 0, Duration(time.Second))
 		requireRange(v, "queue_length", m.QueueLength, 0, maxCount)
 		requireRange(v, "bytes_per_second", cmp.Or(m.BytesPerSecond, 1), 1, 1e12)

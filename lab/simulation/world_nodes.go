@@ -45,7 +45,7 @@ func (w *World) assignMachine(n *worldNode, index int) {
 		return
 	}
 	if w.machines[index] == nil {
-		w.machines[index] = newMachine(*w.machineModel, w.selectShard(world.NodeID(len(w.cluster.Coordinators)+index)))
+		w.machines[index] = newMachine(w.machineModel.GetMachine(index), w.selectShard(world.NodeID(len(w.cluster.Coordinators)+index)))
 	}
 	n.machine, n.shard = w.machines[index], w.machines[index].shard
 }
