@@ -39,6 +39,8 @@ type Client struct {
 	// hasRequest means that another peer has reached this server since requestTime.
 	hasRequest  bool
 	requestTime time.Duration
+	// overloadTime is when a query last waited for overloadDelay, or 0.
+	overloadTime time.Duration
 }
 
 // NewClient returns a client that starts at a random coordinator. It sees

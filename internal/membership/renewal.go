@@ -35,8 +35,7 @@ type renewal struct {
 	successTime time.Duration
 	// certificateTime is that of the last grant, or 0 after a failure.
 	certificateTime int64
-	// readTime is when the server last served a reader, or 0.
-	readTime time.Duration
+	reads           readHealth
 	// saveStartTime is that of the health check's write in progress, or nil.
 	saveStartTime *time.Duration
 	// savedCounter is the counter that the latest finished health check has made durable, or 0 if its write failed.
@@ -61,34 +60,6 @@ func DrawRetryDelay(h host.Host, interval time.Duration, isLeaseLost bool) time.
 
 func (m *Member) newDisk(counter uint64) wire.Disk {
 	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: counter}
-}
-
-// RecordRead notes that the server has served a reader from its store.
-func (m *Member) RecordRead() { m.renewal.readTime = m.config.Host.Uptime() }
-
-// checkHealth writes to the disk and reads through the server's own request
-// handler. A server that can do only one of them, or only answer probes, must
-// not renew its lease.
-func (m *Member) checkHealth(done func(error)) {
-	m.saveCounter(func(err error) {
-		if err != nil {
-			done(fmt.Errorf("save the membership state: %w", err))
-			return
-		}
-		// Under overload a self-read would time out and expel a working server.
-		if readTime := m.renewal.readTime; readTime > 0 && m.config.Host.Uptime()-readTime < m.config.Network.RenewInterval {
-			done(nil)
-			return
-		}
-		query := wire.NewHealthQuery(m.config.Keyspace, m.position)
-		host.Call(m.config.Host, m.config.Self, query, m.config.Network.RenewInterval, func(_ *wire.QueryReply, err error) {
-			if failure, isFailure := errors.AsType[*wire.Failure](err); err == nil || isFailure && failure.Reason == wire.FailureBusy {
-				done(nil)
-			} else {
-				done(fmt.Errorf("read from this server: %w", err))
-			}
-		})
-	})
 }
 
 func (m *Member) startRenewal(send renewalSender) {
@@ -151,7 +122,7 @@ func (m *Member) newRenew() *wire.Renew {
 		PolicySequence:   m.config.Directory.getCertifiedSequence(),
 		RevisionSequence: m.config.Directory.Configuration.GetSequence(),
 		TimestampTime:    m.config.Directory.Timestamps.GetTrusted().GetTime(),
-		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval || !m.isValidated,
+		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval && !m.isOverloaded() || !m.isValidated,
 		Process:          m.getProcess(),
 		Witness:          &wire.Witness{Epoch: m.state.knownEpoch},
 	}

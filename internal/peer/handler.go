@@ -25,6 +25,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 	case *wire.Query:
 		p.Router.RecordInboundDelay(caller.QueueDelay)
 		p.budget.AddReadDelay(caller.QueueDelay)
+		p.coordinators.RecordReadDelay(caller.QueueDelay)
 		p.handleQuery(caller, request, send)
 	case *wire.Store:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
