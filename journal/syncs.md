@@ -31,3 +31,44 @@ A renewal saves the disk's counter and then reports it. If the save takes over a
 ## `peer.state`
 
 Each peer saved it after every refresh of its table and every policy, with a new file, two syncs and a rename that frees a block. Nothing waits for that save, and a peer with an earlier policy and earlier contacts is one that stopped earlier. Only a new revision is synced now, since it says whom the peer trusts. Everything else overwrites `peer.state.recent` in place, without a sync. It has a checksum of its own and one of the state that it supersedes, so a torn one, or one that an earlier release has left behind, is ignored.
+
+## What one commit costs the disk
+
+A program that appends 400 B and syncs, with one file for each writer, on 3 cores beside other work (2 s each):
+
+| File system, writers | Commit | Commits/s | CPU, µs |
+|---|---|---|---|
+| ext4 without a journal, 200 | append, and a synced watermark | 12,700 | 148 |
+| | append | 20,100 | 98 |
+| | overwrite | 25,400 | 78 |
+| | overwrite with `O_DIRECT` and `O_DSYNC` | 38,100 | 54 |
+| ext4 with a journal on a loop device, 14 | append | 4,700; 6,500 | 126; 106 |
+| | overwrite | 16,600; 16,100 | 55; 54 |
+
+The floor is one write and one flush. An append changes the file's size, so it also commits the file system's journal. Without a journal, ext4 writes the inode for its modification time in any case.
+
+**Record stores now reuse their logs,** which makes a commit an overwrite once the store has flushed two memtables. That takes up to 8 MB of disk for each store, which is why it [was off](store-layout.md#disk). Direct writes would need a log of our own, and were not built.
+
+**A sync gives up its processor.** A Go system call keeps its processor until the runtime's monitor thread takes it, and each such event makes that thread poll every 20 µs. It took 8% of all CPU time in a small `scale.json`, and 12.8% of the servers' in calls of 5 ids. With the hint that gVisor uses, the latter fell to 7.2% (one profile each). On a single core, reads no longer wait for the monitor either.
+
+## Compactions
+
+On real machines a server wrote 8 bytes for each that it kept, and flushes, compactions and their I/O took about a seventh of the cores during bulk writes. `BenchmarkFill` writes 600,000 entries in requests of 100. The log takes 158 B a copy and the flushes 167 B. These are the compactions, in bytes a copy, with a last one to a single level:
+
+| Sublevels in level 0 | Base level | Memtable | Compacted |
+|---|---|---|---|
+| 4 (before) | 8 MB | 2 MB | 782 to 815 |
+| 4 | 16 MB, levels grow by 4 | 2 MB | 703 |
+| 8 | 16 MB, levels grow by 4 | 2 MB | 650 |
+| 8 | 32 MB | 2 MB | 634 |
+| 8 | 256 MB | 2 MB | 736 |
+| 12 | 256 MB | 2 MB | 470 |
+| 16 (chosen) | 256 MB | 2 MB | 408 |
+| 24 | 256 MB | 2 MB | 346 |
+| 8 | 256 MB | 4 MB, which costs 8 MB of memory a server | 409 |
+
+An [earlier estimate](entry-index.md#not-built) had dismissed a deeper level 0 and a larger base level. Each alone does gain little. Blocks of 8 kB and no compression gained nothing.
+
+With 16 sublevels a read of 8 keys during the fill took 196 µs instead of 151 to 167. A server that mostly reads should not pay that for good, and one that is being filled should not compact. So the store adds up what its reads have spent on the additional runs, and merges them when that equals the cost of the merge. This replaces the compaction after a bulk load, which every joiner paid when it could least afford it.
+
+The price is free space: a compaction now rewrites the whole base level at once, so it needs as much space as the store has, up to about 256 MB, instead of 32 MB.

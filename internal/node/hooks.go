@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
 // Hooks let a test stand between a process and its clock and disk. Each may be nil.
@@ -31,7 +32,7 @@ type Hooks struct {
 	IsInterfaceAddress func(netip.Addr) bool
 }
 
-func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
+func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, disk.SystemFS) }
 
 func (h Hooks) getHost(loop *eventloop.Loop) host.Host {
 	if h.WrapHost == nil {

@@ -115,7 +115,7 @@ func fillServers(b *testing.B, servers devnet.Peers) {
 						return err
 					}
 				}
-				time.Sleep(10 * time.Second) // for the compaction that follows a bulk load
+				time.Sleep(2 * time.Second) // for the compaction in progress
 				return nil
 			})
 		})

@@ -22,7 +22,7 @@ type Catalog struct {
 // creates and locks it. It fails with ErrDamaged, since a catalog has no replica,
 // unless its watermark was deleted: it then keeps what is readable.
 func OpenCatalog(directory string) (*Catalog, error) {
-	return OpenCatalogOn(vfs.Default, directory, func() error { return nil })
+	return OpenCatalogOn(SystemFS, directory, func() error { return nil })
 }
 
 // OpenCatalogOn is OpenCatalog on fileSystem. It runs checkDirectory once directory

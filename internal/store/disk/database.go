@@ -18,13 +18,12 @@ import (
 // its sync ends, so views read the snapshot of the latest durable update. They
 // never wait for a sync.
 type database struct {
-	directory string
+	config    databaseConfig
 	pebble    *pebble.DB
 	split     pebble.Split
 	failure   *failure
 	watermark *watermark
-	// hasLazyWatermark is as in databaseConfig.
-	hasLazyWatermark bool
+	readCost  readCost
 	// deletedCount is the rows deleted since opening or the last reclaim.
 	deletedCount atomic.Int64
 	// transactions counts the calls that Close waits for.
@@ -64,6 +63,8 @@ type databaseConfig struct {
 	// a loss of power, a damaged end of the log can then look like an intact database of an earlier update. So
 	// the owner must treat every unclean start as a possible rollback. See journal/syncs.md.
 	hasLazyWatermark bool
+	// mergesForReads compacts the database once its sorted runs have cost reads as much.
+	mergesForReads bool
 	// onTruncation, if set, lets a database that has lost only its latest updates
 	// open. It gets the cause, and adds the mutations that must become durable before
 	// the loss is forgotten.
@@ -73,7 +74,7 @@ type databaseConfig struct {
 // openDatabase fails with ErrDamaged unless the files have the update with
 // durableNumber, which may be 0, and that of their watermark.
 func openDatabase(config databaseConfig, durableNumber uint64) (*database, error) {
-	d := &database{directory: config.directory, failure: &failure{}, watermark: &watermark{}, hasLazyWatermark: config.hasLazyWatermark, latestCommit: make(chan struct{})}
+	d := &database{config: config, failure: &failure{}, watermark: &watermark{}, latestCommit: make(chan struct{})}
 	close(d.latestCommit)
 	if err := d.openFiles(config, durableNumber); err != nil {
 		return nil, classifyOpenError(d.describeError(err))
@@ -130,7 +131,7 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 // directory. It returns nil if there is neither.
 func (d *database) describeError(err error) error {
 	if err = cmp.Or(d.failure.get(), err); err != nil {
-		return fmt.Errorf("store in %s: %w", d.directory, err)
+		return fmt.Errorf("store in %s: %w", d.config.directory, err)
 	}
 	return nil
 }
@@ -170,7 +171,9 @@ func (d *database) View(read func(kv.Reader)) error {
 		durable.referenceCount++
 		d.mutex.Unlock()
 		defer d.releaseSnapshot(durable)
-		return runReader(durable, d.split, durable.updateNumber, read)
+		seekCost, err := runReader(durable, d.split, durable.updateNumber, read)
+		d.addSeekCost(seekCost)
+		return err
 	})
 }
 
@@ -183,7 +186,7 @@ func (d *database) Update(write func(kv.Reader, *kv.Batch)) error {
 			}
 			return err
 		}
-		if waitUntilDurable(); d.hasLazyWatermark {
+		if waitUntilDurable(); d.config.hasLazyWatermark {
 			return nil
 		}
 		number := d.watermark.get()
@@ -196,9 +199,11 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	d.updateMutex.Lock()
 	defer d.updateMutex.Unlock()
 	var mutations kv.Batch
-	if err := cmp.Or(runReader(d.pebble, d.split, d.updateNumber, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
+	seekCost, err := runReader(d.pebble, d.split, d.updateNumber, func(reader kv.Reader) { write(reader, &mutations) })
+	if err = cmp.Or(err, d.failure.get()); err != nil {
 		return nil, err
 	}
+	d.addSeekCost(seekCost)
 	previousCommit, number := d.latestCommit, d.updateNumber+1
 	if mutations = append(mutations, d.repair...); len(mutations) == 0 {
 		return func() { <-previousCommit }, nil

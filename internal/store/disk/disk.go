@@ -31,13 +31,12 @@ const recordsContent = "the records of keyspace"
 type Records struct {
 	*schema.Records
 	database *reopeningDatabase
-	bulk     bulkState
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged,
 // and with ErrRestored for a copy.
 func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	return OpenRecordsOn(vfs.Default, directory, scheme, quota)
+	return OpenRecordsOn(SystemFS, directory, scheme, quota)
 }
 
 // OpenRecordsOn is OpenRecords on fileSystem.
@@ -58,7 +57,8 @@ func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, q
 
 func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, onRestore func(error)) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
-	config.formatVersion, config.hasLazyWatermark = schema.RecordsFormatVersion, true // a server verifies its store after an unclean start
+	config.formatVersion, config.mergesForReads = schema.RecordsFormatVersion, true
+	config.hasLazyWatermark = true // a server verifies its store after an unclean start
 	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err
@@ -91,7 +91,4 @@ func (r *Records) SaveState(state []byte) error {
 }
 
 // Close waits for the calls in progress and releases the directory.
-func (r *Records) Close() error {
-	r.bulk.stopTimer()
-	return r.database.Close()
-}
+func (r *Records) Close() error { return r.database.Close() }

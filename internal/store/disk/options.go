@@ -24,6 +24,8 @@ const (
 	// maxL0SublevelCount is high enough that no write waits for a compaction,
 	// which would never come after a failure.
 	maxL0SublevelCount = 1000
+	// maxBaseLevelSize lets a production server's records stay in one level below level 0.
+	maxBaseLevelSize = 256 << 20
 )
 
 // The file cache lives as long as the process.
@@ -45,8 +47,10 @@ func tuneForCatalog(options *pebble.Options) {
 func tuneForRecords(options *pebble.Options) {
 	// Pebble keeps a second memtable for reuse, so 3 MiB remain for blocks: a full store's filters and indexes.
 	options.CacheSize, options.MemTableSize = 7<<20, 2<<20
-	options.L0CompactionThreshold = 8           // 4 sublevels
-	options.LBaseMaxBytes = 8 << 20             // which each flush rewrites
+	options.L0CompactionThreshold = 32 // 16 sublevels, unless reads ask for a merge earlier
+	options.LBaseMaxBytes = maxBaseLevelSize
+	// Old logs are overwritten, so that a sync allocates no block and commits no journal of the file system.
+	options.Cleaner = pebble.DeleteCleaner{}
 	options.Levels[0].BlockSize = 3700          // with its metadata, a cached block fits in 4 KiB
 	options.Levels[0].IndexBlockSize = 64 << 10 // one level of index per table
 	// Entries are incompressible and stay raw; leases and the index shrink.
@@ -106,7 +110,7 @@ func openPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 
 // deletingCleaner has the methods of DeleteCleaner, and the unexported marker by
 // which ArchiveCleaner keeps Pebble from holding three old logs for reuse. Those
-// would take 10 MB of each store.
+// would take 48 MB of a catalog, and a salvage would take their old records for damage.
 type deletingCleaner struct {
 	pebble.DeleteCleaner
 	archiveMarker

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -33,15 +34,30 @@ func cloneWithWatermark(fileSystem *vfs.MemFS, directory string, config vfs.Cras
 // cache as a killed process does. The next session then opens with that update.
 func TestPowerLossBeforeAnyWriteIsNeverTakenForDamage(t *testing.T) {
 	t.Parallel()
-	const directory, sessionCount, updateCount = "/peer/database", 4, 12
+	checkPowerLosses(t, 4, 12, func(*pebble.Options) {})
+}
+
+func TestPowerLossInAReusedLogIsNeverTakenForDamage(t *testing.T) {
+	t.Parallel()
+	if reuseCount := checkPowerLosses(t, 2, 48, tuneForRecords); reuseCount == 0 {
+		t.Error("no log was reused")
+	}
+}
+
+// checkPowerLosses returns the number of reused logs.
+func checkPowerLosses(t *testing.T, sessionCount, updateCount int, tune tuning) (reuseCount int) {
+	const directory = "/peer/database"
 	fileSystem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	var mutex sync.Mutex
 	var clones []*vfs.MemFS
 	var isSyncFailing atomic.Bool
-	config := databaseConfig{directory: directory, content: "a test", tune: func(options *pebble.Options) { options.MemTableSize = 64 << 10 }}
+	config := databaseConfig{directory: directory, content: "a test", tune: func(options *pebble.Options) { tune(options); options.MemTableSize = 64 << 10 }}
 	config.fileSystem = errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if op.Kind == errorfs.OpReuseForWrite {
+			reuseCount++
+		}
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			clones = append(clones, cloneWithWatermark(fileSystem, directory, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
 		}
@@ -55,7 +71,9 @@ func TestPowerLossBeforeAnyWriteIsNeverTakenForDamage(t *testing.T) {
 		storetest.RequireNoError(t, err)
 		for index := range updateCount {
 			isSyncFailing.Store(session%2 == 0 && index == updateCount-1)
-			err = d.Update(func(_ kv.Reader, batch *kv.Batch) { batch.Set([]byte{'~', byte(index)}, make([]byte, 10_000)) })
+			err = d.Update(func(_ kv.Reader, batch *kv.Batch) {
+				batch.Set([]byte{'~', byte(index)}, bytes.Repeat([]byte{byte(index)}, 10_000+index))
+			})
 		}
 		if err = errors.Join(err, d.Close()); errors.Is(err, syscall.EIO) != isSyncFailing.Swap(false) {
 			t.Fatalf("session %d ended with the error %v", session, err)
@@ -70,4 +88,5 @@ func TestPowerLossBeforeAnyWriteIsNeverTakenForDamage(t *testing.T) {
 		}
 		storetest.RequireNoError(t, d.Close())
 	}
+	return reuseCount
 }

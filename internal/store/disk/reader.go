@@ -18,14 +18,16 @@ type reader struct {
 	lookup *pebble.Iterator
 	// idle serves the next Scan within one filter prefix, for the same reason.
 	idle *pebble.Iterator
+	// seekCost is for each sorted run.
+	seekCost int
 }
 
-func runReader(source pebble.Reader, split pebble.Split, updateNumber uint64, read func(kv.Reader)) error {
+func runReader(source pebble.Reader, split pebble.Split, updateNumber uint64, read func(kv.Reader)) (seekCost int, err error) {
 	r := reader{Status: kv.Status{UpdateNumber: updateNumber}, source: source, split: split}
 	read(&r)
 	r.closeIterator(r.lookup)
 	r.closeIterator(r.idle)
-	return r.Err()
+	return r.seekCost, r.Err()
 }
 
 func (r *reader) closeIterator(iterator *pebble.Iterator) {
@@ -49,7 +51,7 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 	if r.Err() != nil {
 		return nil, false
 	}
-	if !r.lookup.SeekPrefixGE(key) || !bytes.Equal(r.lookup.Key(), key) {
+	if r.seekCost += pointSeekCost; !r.lookup.SeekPrefixGE(key) || !bytes.Equal(r.lookup.Key(), key) {
 		r.Fail(r.lookup.Error())
 		return nil, false
 	}
@@ -63,8 +65,10 @@ func (r *reader) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 		switch {
 		case r.Err() != nil || bytes.Compare(lower, upper) >= 0:
 		case bytes.Equal(r.split.Prefix(lower), r.split.Prefix(upper)):
+			r.seekCost += pointSeekCost
 			r.scanPrefix(lower, upper, yield)
 		default:
+			r.seekCost += rangeSeekCost
 			if iterator := r.openIterator(pebble.IterOptions{LowerBound: lower, UpperBound: upper}); iterator != nil {
 				defer r.closeIterator(iterator)
 				r.yieldRows(iterator, iterator.First(), nil, yield)

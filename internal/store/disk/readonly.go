@@ -14,7 +14,8 @@ import (
 // logs into memory, so it has what openDatabase would find, and it syncs them first.
 // Only View and Close may be called.
 func openReadOnlyDatabase(config databaseConfig, durableNumber uint64) (*database, error) {
-	d := &database{directory: config.directory, failure: &failure{}, watermark: &watermark{number: durableNumber}}
+	config.mergesForReads = false
+	d := &database{config: config, failure: &failure{}, watermark: &watermark{number: durableNumber}}
 	var err error
 	if d.pebble, d.split, err = openVerifiedFiles(config, d.failure, d.watermark, durableNumber); err != nil {
 		return nil, err

@@ -3,83 +3,14 @@ package disk
 import (
 	"bytes"
 	"context"
-	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store"
 )
 
-const (
-	// minReclaimedRowCount, about 0.4 MB, is what is worth a compaction of its own.
-	minReclaimedRowCount = 2048
-	// reclaimedTableCount is the tables of one step, which bounds the extra disk
-	// space and how long other compactions wait.
-	reclaimedTableCount = 2
-	// A bulk load is at least minBulkEntryCount entries, in writes of at least
-	// minBulkPutSize. It has ended after bulkIdleTime without such a write.
-	minBulkEntryCount = 100_000
-	minBulkPutSize    = 64
-	bulkIdleTime      = time.Second
-)
-
-// bulkState tracks a bulk load.
-type bulkState struct {
-	mutex      sync.Mutex
-	addedCount int
-	// timer is set from when the load is large enough until it has ended.
-	timer *time.Timer
-}
-
-func (b *bulkState) stopTimer() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.timer != nil {
-		b.timer.Stop()
-	}
-}
-
-// Put implements store.Records.
-func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
-	return r.countBulkLoad(r.Records.Put(writer, records, leases))
-}
-
-// PutPage implements store.Records.
-func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error) {
-	return r.countBulkLoad(r.Records.PutPage(writer, page))
-}
-
-// countBulkLoad returns its arguments, which are the results of a Put. Once a bulk load has added
-// half of the entries, the store is compacted to one level, so that a read loads one block.
-func (r *Records) countBulkLoad(addedCount int, err error) (int, error) {
-	if addedCount < minBulkPutSize {
-		return addedCount, err
-	}
-	b := &r.bulk
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.addedCount += addedCount; b.addedCount >= max(minBulkEntryCount, r.GetCount()/2) {
-		if b.timer == nil {
-			b.timer = time.AfterFunc(bulkIdleTime, r.finishBulkLoad)
-		}
-		b.timer.Reset(bulkIdleTime)
-	}
-	return addedCount, err
-}
-
-func (r *Records) finishBulkLoad() {
-	r.startReclaim(0)
-	r.bulk.mutex.Lock()
-	defer r.bulk.mutex.Unlock()
-	if r.bulk.timer != nil {
-		r.bulk.timer.Stop() // a Put may have restarted it meanwhile
-	}
-	r.bulk.addedCount, r.bulk.timer = 0, nil
-}
+// minReclaimedRowCount, about 0.4 MB, is what is worth a compaction of its own.
+const minReclaimedRowCount = 2048
 
 // Delete implements store.Records.
 func (r *Records) Delete(keys keyspace.Set) error {
@@ -96,12 +27,10 @@ func (r *Records) Expire(cutoff int64) error {
 // reclaimDeleted frees the space of deleted entries once
 // they amount to a sixteenth of the live ones. Pebble alone would keep them until
 // later writes push their tombstones to the last level.
-func (r *Records) reclaimDeleted() { r.startReclaim(max(r.GetCount()/16, minReclaimedRowCount)) }
-
-func (r *Records) startReclaim(minDeletedCount int) {
+func (r *Records) reclaimDeleted() {
 	if current, err := r.database.acquire(true); err == nil {
 		defer r.database.release()
-		current.startReclaim(minDeletedCount)
+		current.startReclaim(max(r.GetCount()/16, minReclaimedRowCount))
 	}
 }
 
@@ -142,9 +71,14 @@ func (d *database) compactInSteps(ctx context.Context) error {
 	return nil
 }
 
+// getStepEnds divides the last level into parts of about maxBaseLevelSize. That bounds the extra disk space of a step.
+// Smaller steps would gain nothing: each flushes the memtable, whose table overlaps the whole base level.
 func getStepEnds(tables []pebble.SSTableInfo) (ends [][]byte) {
-	for i := reclaimedTableCount - 1; i < len(tables)-1; i += reclaimedTableCount {
-		ends = append(ends, tables[i].Largest.UserKey)
+	var size uint64
+	for _, table := range tables[:max(len(tables)-1, 0)] {
+		if size += table.Size; size >= maxBaseLevelSize {
+			ends, size = append(ends, table.Largest.UserKey), 0
+		}
 	}
 	return append(ends, []byte{0xff})
 }

@@ -25,12 +25,7 @@ func waitUntilCompacted(records *Records) {
 		defer d.mutex.Unlock()
 		return d.stopReclaim != nil || metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0
 	}
-	isLoading := func(b *bulkState) bool {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		return b.timer != nil
-	}
-	for isLoading(&records.bulk) || isBusy(records.database.current) {
+	for isBusy(records.database.current) {
 		time.Sleep(5 * time.Millisecond)
 	}
 }

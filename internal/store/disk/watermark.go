@@ -119,7 +119,7 @@ func (w *watermark) close() error {
 
 // readUpdateNumbers returns the numbers that have a row, in ascending order.
 func readUpdateNumbers(database *pebble.DB, split pebble.Split) (numbers []uint64, err error) {
-	err = runReader(database, split, 0, func(reader kv.Reader) { numbers = schema.ReadUpdateNumbers(reader) })
+	_, err = runReader(database, split, 0, func(reader kv.Reader) { numbers = schema.ReadUpdateNumbers(reader) })
 	return numbers, err
 }
 

@@ -1,12 +1,15 @@
 package disk
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
@@ -19,7 +22,7 @@ func BenchmarkWrites(b *testing.B) {
 	server := storetest.NewProductionServer(v2.Scheme{}, 1<<41)
 	b.Run("Empty", func(b *testing.B) {
 		for b.Loop() {
-			benchmarkAnnounces(b, openBenchmarkRecords(b, server.Scheme), server, "bulk", 100_000, 400)
+			benchmarkAnnounces(b, openBenchmarkRecords(b, server.Scheme), server, announceLoad{"bulk", 100_000, 400, 1, nil})
 		}
 	})
 	b.Run("Full", func(b *testing.B) {
@@ -39,19 +42,48 @@ func BenchmarkWrites(b *testing.B) {
 			})
 			all = nil
 			runtime.GC()
-			benchmarkAnnounces(b, records, server, "small", 20_000, 5)
-			benchmarkAnnounces(b, records, server, "bulk", 300_000, 400)
+			benchmarkAnnounces(b, records, server, announceLoad{"small", 20_000, 5, 1, nil})
+			benchmarkAnnounces(b, records, server, announceLoad{"bulk", 300_000, 400, 1, nil})
 		}
 	})
 }
 
-// benchmarkAnnounces has a new provider write copyCount records, in requests of requestSize with a lease each.
-func benchmarkAnnounces(b *testing.B, records *Records, server storetest.Server, name string, copyCount, requestSize int) {
-	provider, deadline := storetest.NewPeerID(-requestSize), server.Expiry+1
-	reportCPU(b, records, name+"-copy", func() int {
+// BenchmarkFill has 5,000 providers fill a store with requests of 100 records, as in scale-production.json. It
+// reports the bytes that the store writes until it is compacted, and the time of a read of about 8 keys meanwhile.
+func BenchmarkFill(b *testing.B) {
+	const copyCount, providerCount, requestSize = 600_000, 5000, 100
+	server := storetest.NewProductionServer(v2.Scheme{}, 1<<41)
+	for b.Loop() {
+		records := openBenchmarkRecords(b, server.Scheme)
+		var readTime time.Duration
+		benchmarkAnnounces(b, records, server, announceLoad{"filled", copyCount, requestSize, providerCount, func() {
+			prefix, startTime := keyspace.NewPrefix(record.GetFirstPosition(rand.Uint64()), bits.Len(uint(records.GetCount()/12))), time.Now()
+			countPageRecords(b, records, prefix)
+			readTime += time.Since(startTime)
+		}})
+		metrics := records.database.current.pebble.Metrics()
+		b.ReportMetric(float64(metrics.WAL.BytesWritten)/copyCount, "log-B/copy")
+		b.ReportMetric(float64(metrics.Levels[0].TableBytesFlushed)/copyCount, "flushed-B/copy")
+		b.ReportMetric(float64(metrics.Total().TableBytesCompacted)/copyCount, "compacted-B/copy")
+		b.ReportMetric(float64(readTime)*requestSize/copyCount, "ns/read")
+	}
+}
+
+// announceLoad is new providers that write copyCount records, in requests of requestSize with a lease each.
+type announceLoad struct {
+	name                                  string
+	copyCount, requestSize, providerCount int
+	// afterRequest may be nil.
+	afterRequest func()
+}
+
+func benchmarkAnnounces(b *testing.B, records *Records, server storetest.Server, load announceLoad) {
+	copyCount, requestSize, deadline := load.copyCount, load.requestSize, server.Expiry+1
+	reportCPU(b, records, load.name+"-copy", func() int {
 		batch, tags, intents := make([]record.Record, requestSize), make([]record.Tag, requestSize), make([]keyfilter.Entry, requestSize)
-		random := rand.NewChaCha8(provider)
+		random := rand.NewChaCha8(storetest.NewPeerID(-requestSize))
 		for first := uint64(requestSize) << 32; first < uint64(requestSize<<32+copyCount); first += uint64(requestSize) {
+			provider := storetest.NewPeerID(-requestSize<<16 - int(random.Uint64()%uint64(load.providerCount)))
 			lease := storetest.NewLease(provider, first, first+uint64(requestSize)-1, server.Expiry)
 			for i := range batch {
 				r := &batch[i]
@@ -63,6 +95,9 @@ func benchmarkAnnounces(b *testing.B, records *Records, server storetest.Server,
 			}
 			storetest.RequireNoError(b, records.GetFilter().Merge(intents))
 			storetest.PutBatches(b, records, []storetest.Batch{{Writer: provider, Records: batch}})
+			if load.afterRequest != nil {
+				load.afterRequest()
+			}
 		}
 		return copyCount
 	})

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
 // fileState is what is durable of a file that was created through an FS.
@@ -33,7 +35,9 @@ type FS struct {
 }
 
 // New returns a file system that has tracked nothing yet.
-func New() *FS { return &FS{FS: vfs.Default, OnSync: func(string) {}, files: map[string]*fileState{}} }
+func New() *FS {
+	return &FS{FS: disk.SystemFS, OnSync: func(string) {}, files: map[string]*fileState{}}
+}
 
 // SetSyncDelay makes each later sync of a file or directory take delay longer.
 func (f *FS) SetSyncDelay(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
@@ -52,9 +56,14 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	if err != nil {
 		return nil, err
 	}
+	return f.trackFile(name, created), nil
+}
+
+// trackFile needs the exclusive lock.
+func (f *FS) trackFile(name string, created vfs.File) vfs.File {
 	state := &fileState{}
 	f.files[filepath.Clean(name)] = state
-	return &file{File: created, fileSystem: f, path: name, state: state}, nil
+	return &file{File: created, fileSystem: f, path: name, state: state}
 }
 
 // OpenReadWrite implements vfs.FS for a small file that is overwritten in place.
@@ -86,12 +95,16 @@ func (f *overwrittenFile) SyncData() error {
 	return f.fileSystem.runDelayedSync(f.path, f.File.SyncData)
 }
 
-// ReuseForWrite creates a new file, as vfs.FS permits, so that no file is overwritten.
+// ReuseForWrite implements vfs.FS. A loss of power cuts the file where its synced writes end, as it does a new one.
 func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Remove(oldName); err != nil {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	reused, err := f.FS.ReuseForWrite(oldName, newName, category)
+	if err != nil {
 		return nil, err
 	}
-	return f.Create(newName, category)
+	delete(f.files, filepath.Clean(oldName))
+	return f.trackFile(newName, reused), nil
 }
 
 // Remove implements vfs.FS. A removal is durable at once.
