@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,7 +60,8 @@ func (c *calibration) extrapolate(monotonic, wall time.Time) (uptime time.Durati
 
 func readBootTime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+	// An ordinary system call would wake the runtime's monitor thread.
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); err != 0 { //nolint:gosec // the layout is that of the kernel
 		panic(fmt.Errorf("read CLOCK_BOOTTIME: %w", err)) // every kernel that Go supports has it
 	}
 	return time.Duration(now.Nano())

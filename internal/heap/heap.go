@@ -82,12 +82,14 @@ func Relax() {
 	}
 }
 
+// paceCollector polls only while there is load. Once that has ended, it follows the collections.
 func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize uint64) int) {
 	interval := growthInterval
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var previousAllocatedSize, settledSize uint64
+	quietCount := 0
 	for percent, growthTime := defaultGCPercent, time.Now(); ; timer.Reset(interval) {
 		select {
 		case <-ctx.Done():
@@ -96,7 +98,11 @@ func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize 
 		}
 		metrics.Read(samples)
 		liveSize, allocatedSize := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if next := getPercent(liveSize, (allocatedSize-previousAllocatedSize)*uint64(adjustInterval/interval)); next != percent {
+		intervalSize := (allocatedSize - previousAllocatedSize) * uint64(adjustInterval/interval)
+		if quietCount++; !isQuiet(liveSize, intervalSize) {
+			quietCount = 0
+		}
+		if next := getPercent(liveSize, intervalSize); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -104,7 +110,11 @@ func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize 
 			settledSize, growthTime = liveSize, time.Now()
 		}
 		if previousAllocatedSize, interval = allocatedSize, adjustInterval; time.Since(growthTime) < adjustInterval {
-			interval = growthInterval
+			interval, quietCount = growthInterval, 0
+		} else if quietCount >= quietIntervalCount {
+			waitForCollection(ctx)
+			metrics.Read(samples)
+			previousAllocatedSize, interval = samples[1].Value.Uint64(), growthInterval
 		}
 	}
 }

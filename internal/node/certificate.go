@@ -10,7 +10,8 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 )
 
-// certificateCheckInterval is how soon a running server presents a certificate that was installed.
+// certificateCheckInterval bounds how often a server reads its certificate. It does so after
+// a renewal, when it is awake anyway, so the second renewal presents one that was installed.
 const certificateCheckInterval = time.Second
 
 // certificateWatcher follows the certificate in a server's data directory.
@@ -43,17 +44,24 @@ func (n *Node) startCertificateWatcher(c Config) func() *admission.Certificate {
 		}
 	}
 	reload()
+	renewals, checkTime := make(chan struct{}, 1), time.Now()
 	w.running.Go(func() {
 		for {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(certificateCheckInterval):
+			case <-renewals:
 				reload()
 			}
 		}
 	})
-	return w.certificate.Load
+	return func() *admission.Certificate {
+		if time.Since(checkTime) >= certificateCheckInterval && len(renewals) == 0 { // only the loop sends
+			checkTime = time.Now()
+			renewals <- struct{}{}
+		}
+		return w.certificate.Load()
+	}
 }
 
 // Close implements io.Closer.
