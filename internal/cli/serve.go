@@ -22,6 +22,7 @@ import (
 	"github.com/wayfern/wayfern/internal/statuspage"
 	"github.com/wayfern/wayfern/internal/store/disk"
 	"github.com/wayfern/wayfern/internal/survey"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/internal/upstream"
 )
 
@@ -97,7 +98,7 @@ func logHangups(logger *slog.Logger) (stop func()) {
 }
 
 func (d *daemon) runPeer(ctx context.Context) error {
-	if d.settings.Role == config.RoleServer {
+	if workqueue.RelaxMonitor(); d.settings.Role == config.RoleServer {
 		heap.Limit(ctx)
 		heap.ReleaseStartupMemory(ctx)
 	} else {
