@@ -20,8 +20,8 @@ type Driver interface {
 	// StartTimer runs callback after delay, outside the loop.
 	StartTimer(delay time.Duration, callback func()) (cancel func())
 	GetCoreCount() int
-	// NewWorkers returns the workers of a lane. isResident is as in workqueue.NewResident.
-	NewWorkers(count int, isResident bool) Workers
+	// NewWorkers returns the workers of a lane.
+	NewWorkers(count int) Workers
 }
 
 // Workers runs offloaded work, as workqueue.Queue does.
@@ -46,16 +46,11 @@ func (d systemDriver) StartTimer(delay time.Duration, callback func()) (cancel f
 
 func (systemDriver) GetCoreCount() int { return runtime.GOMAXPROCS(0) }
 
-func (systemDriver) NewWorkers(count int, isResident bool) Workers {
-	if isResident {
-		return workqueue.NewResident(count, math.MaxInt)
-	}
-	return workqueue.New(count, math.MaxInt)
-}
+func (systemDriver) NewWorkers(count int) Workers { return workqueue.New(count, math.MaxInt) }
 
 func (l *Loop) setDriver(driver Driver) {
-	l.driver, l.sharedWorkers = driver, driver.NewWorkers(max(1, driver.GetCoreCount()/coresPerSharedWorker), false)
+	l.driver, l.sharedWorkers = driver, driver.NewWorkers(max(1, driver.GetCoreCount()/coresPerSharedWorker))
 	for id, limits := range getLaneLimits(driver.GetCoreCount()) {
-		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: driver.NewWorkers(limits.workerCount, laneID(id) == laneRead)}
+		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: driver.NewWorkers(limits.workerCount)}
 	}
 }

@@ -36,7 +36,7 @@ type quicPacketConn struct {
 }
 
 func newQUICPacketConn(socket *socket, uploads *uploadDeadlines) *quicPacketConn {
-	return &quicPacketConn{socket: socket, uploads: uploads, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{}), flusher: workqueue.NewResident(1, 1)}
+	return &quicPacketConn{socket: socket, uploads: uploads, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{}), flusher: workqueue.New(1, 1)}
 }
 
 func (c *quicPacketConn) enqueuePacket(packet []byte, from netip.AddrPort) {

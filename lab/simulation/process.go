@@ -170,7 +170,7 @@ func (d driver) StartTimer(delay time.Duration, callback func()) (cancel func())
 
 func (d driver) GetCoreCount() int { return d.linked.node.machine.CoreCount }
 
-func (d driver) NewWorkers(int, bool) eventloop.Workers {
+func (d driver) NewWorkers(int) eventloop.Workers {
 	return &workers{process: d.process, queue: d.linked.node.machine.newJobQueue(d.linked)}
 }
 

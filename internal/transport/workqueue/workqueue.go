@@ -13,13 +13,10 @@ import (
 // a socket no more than a single goroutine would.
 const timeSlice = 10 * time.Millisecond
 
-// Queue is a FIFO of functions. Its goroutines exist only while there is work,
-// but for an optional resident one. It is safe for concurrent use.
+// Queue is a FIFO of functions. It has goroutines only while there is work. It is safe for concurrent use.
 type Queue struct {
 	maxWorkerCount int
 	maxLength      int
-	// wakeup starts the resident worker, which exits when it is closed.
-	wakeup chan struct{}
 
 	mutex sync.Mutex
 	tasks FIFO[func()]
@@ -29,7 +26,6 @@ type Queue struct {
 	// It then starts the next, so workers multiply only if cores are free or
 	// tasks block.
 	hasStartingWorker bool
-	isResidentIdle    bool
 	isClosed          bool
 	workers           sync.WaitGroup
 }
@@ -38,18 +34,6 @@ type Queue struct {
 // holds at most maxLength more.
 func New(maxWorkerCount, maxLength int) *Queue {
 	return &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength}
-}
-
-// NewResident is New with one goroutine that lives until Close. A frequent task
-// with deep calls then finds a stack that has grown already.
-func NewResident(maxWorkerCount, maxLength int) *Queue {
-	q := &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength, wakeup: make(chan struct{}, 1), isResidentIdle: true}
-	q.workers.Go(func() {
-		for range q.wakeup {
-			q.runWorker(true)
-		}
-	})
-	return q
 }
 
 // Submit schedules task without blocking. It returns false if the queue is
@@ -84,16 +68,11 @@ func (q *Queue) startWorker() {
 	if q.hasStartingWorker || q.tasks.Len() == 0 || q.runningCount >= q.maxWorkerCount {
 		return
 	}
-	if q.hasStartingWorker = true; q.isResidentIdle {
-		q.isResidentIdle = false
-		q.wakeup <- struct{}{}
-	} else {
-		q.workers.Go(func() { q.runWorker(false) })
-	}
+	q.hasStartingWorker = true
+	startGoroutine(q)
 }
 
-func (q *Queue) runWorker(isResident bool) {
-	GrowStack()
+func (q *Queue) runWorker() {
 	start := ReadClock()
 	q.mutex.Lock()
 	for q.hasStartingWorker = false; q.tasks.Len() > 0; q.runningCount-- {
@@ -109,17 +88,14 @@ func (q *Queue) runWorker(isResident bool) {
 		}
 		q.mutex.Lock()
 	}
-	q.isResidentIdle = q.isResidentIdle || isResident
 	q.mutex.Unlock()
 }
 
 // Close discards the functions that have not started and waits for the others.
 func (q *Queue) Close() {
 	q.mutex.Lock()
-	if !q.isClosed && q.wakeup != nil {
-		close(q.wakeup)
-	}
 	q.isClosed, q.tasks = true, FIFO[func()]{}
 	q.mutex.Unlock()
 	q.workers.Wait()
+	stopIdleGoroutines()
 }

@@ -10,6 +10,7 @@ import (
 func TestLimitsAndOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // fails if a worker remains
 		queue, release := New(1, 2), make(chan struct{})
+		defer queue.Close()
 		var order []int
 		for index := range 4 {
 			isAccepted := queue.Submit(func() {
@@ -30,7 +31,7 @@ func TestLimitsAndOrder(t *testing.T) {
 
 func TestCloseWaitsForRunningTasksOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, release := NewResident(2, 10), make(chan struct{})
+		queue, release := New(2, 10), make(chan struct{})
 		var finishedCount atomic.Int32
 		for range 5 {
 			queue.Submit(func() {
@@ -46,6 +47,22 @@ func TestCloseWaitsForRunningTasksOnly(t *testing.T) {
 		queue.Close()
 		if count := finishedCount.Load(); count != 2 || queue.Submit(func() {}) {
 			t.Errorf("%d tasks finished, expected 2 and a queue that refuses more", count)
+		}
+	})
+}
+
+func TestQueuesShareIdleGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // fails if one remains
+		queues := []*Queue{New(1, 1), New(1, 1)}
+		for _, queue := range slices.Repeat(queues, 3) {
+			queue.Submit(func() {})
+			synctest.Wait()
+			if count := len(idleGoroutines.inputs); count != 1 {
+				t.Errorf("%d goroutines are idle, expected 1", count)
+			}
+		}
+		for _, queue := range queues {
+			queue.Close()
 		}
 	})
 }
