@@ -58,6 +58,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Losses that need an operator](operator-remedies.md)
 - [Rebuilding the coordinators](rebuild.md)
 - [Changing a running network](live-configuration.md)
+- [Operators' roles in revisions](operator-roles.md)
 
 ## Migration
 
@@ -88,6 +89,9 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 
 - [Serving IPFS software](ipfs-clients.md)
 - [Where the status page gets its data](status-page.md)
+- [Finding and warning the old peers](blockers.md)
+- [Served requests, and alerts under churn](monitoring.md)
+- [Starting from a volume](containers.md)
 
 ## The lab and its checks
 

@@ -62,6 +62,9 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 	if err := after.Validate(); err != nil {
 		return nil, err
 	}
+	if count := len(after.Roles.SelectOperators(after.Operators)); count > MaxOperatorCount { // no network file could list them
+		return nil, fmt.Errorf("the network would have %d operators, expected at most %d", count, MaxOperatorCount)
+	}
 	if err := change.checkLimits(&after.Parameters, &file.Parameters); err != nil {
 		return nil, err
 	}

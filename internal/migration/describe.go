@@ -144,16 +144,17 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	threshold, minCount := getThreshold(g.parameters, next), g.parameters.GetQuorums().GetMinMemberCount()
 	goal := formatShare(threshold)
 	serverShare, clientShare := r.servers.getShare(r.servers.upgraded), r.clients.getLow().getShare()
+	mayServersSuffice := meetsThreshold(r.servers.getShare(r.servers.getMaxNewCount()), threshold)
 	switch {
-	case !meetsThreshold(serverShare, threshold) && meetsThreshold(r.servers.getShare(r.servers.getMaxNewCount()), threshold):
+	case mayServersSuffice && !meetsThreshold(clientShare, threshold) && clientShare < serverShare:
+		return fmt.Sprintf("more clients to upgrade: %s have, and %s needs %s", formatShare(clientShare), next, goal)
+	case mayServersSuffice && !meetsThreshold(serverShare, threshold):
 		return fmt.Sprintf("%d suspected, silent or joining servers to report: %s of servers are known to be upgraded, and %s needs %s",
 			r.servers.getUnknownCount()+r.servers.joining, formatShare(serverShare), next, goal)
 	case !meetsThreshold(serverShare, threshold) && clientShare < serverShare:
 		return fmt.Sprintf("more servers to upgrade, and more clients: %s and %s have, and %s needs %s of each", formatShare(serverShare), formatShare(clientShare), next, goal)
 	case !meetsThreshold(serverShare, threshold):
 		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(serverShare), next, goal)
-	case !meetsThreshold(clientShare, threshold):
-		return fmt.Sprintf("more clients to upgrade: %s have, and %s needs %s", formatShare(clientShare), next, goal)
 	case !meetsThreshold(r.low.getAdoption(), threshold):
 		retention := g.getRetention()
 		if !meetsThreshold(r.low.client, threshold) {
