@@ -43,7 +43,7 @@ type parsedCID struct {
 }
 
 func (in *cidInput) addFlag(command *cobra.Command) {
-	command.Flags().StringArrayVar(&in.paths, "from-file", nil, "read one CID per line from `file`, or from standard input if it is - (repeatable)")
+	command.Flags().StringArrayVar(&in.paths, "from-file", nil, "read one CID per line, or the blocks of a CAR file, from `file`, or from standard input if it is - (repeatable)")
 }
 
 func (in *cidInput) validateArguments(_ *cobra.Command, arguments []string) error {

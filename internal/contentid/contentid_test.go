@@ -124,14 +124,6 @@ func TestLinesThatOnlyMentionACIDAreBad(t *testing.T) {
 	}
 }
 
-func TestCARFileIsNoList(t *testing.T) {
-	for _, header := range []string{"\x3a\xa2eroots\x81", "\x0a\xa1gversion\x02"} {
-		if ids, errs := readAll(strings.NewReader(header + "\n" + cidV1)); len(ids) > 0 || len(errs) != 1 || !strings.Contains(errs[0].Error(), "CAR file") {
-			t.Errorf("%q: got %v and errors %v, expected one error that names the format", header, ids, errs)
-		}
-	}
-}
-
 func TestListEndsAtAReadError(t *testing.T) {
 	ids, errs := readAll(io.MultiReader(strings.NewReader(cidV1+"\n"+otherCID), iotest.ErrReader(io.ErrClosedPipe)))
 	if len(ids) != 1 || len(errs) != 1 || !errors.Is(errs[0], io.ErrClosedPipe) {

@@ -16,7 +16,7 @@ func FuzzReadList(f *testing.F) {
 		for id, lineErr := range ReadList(bytes.NewReader(data)) {
 			if lineErr == nil {
 				ids = append(ids, id)
-			} else if !errors.Is(lineErr, ErrInvalid) {
+			} else if !errors.Is(lineErr, ErrInvalid) && !isCAR(data[:min(len(data), carPeekSize)]) {
 				panic(lineErr) // only a read error may end the list
 			}
 			err = errors.Join(err, lineErr)

@@ -82,9 +82,3 @@ func splitRow(line string, delimiter rune) []string {
 	cells, _ := reader.Read() // none after an error
 	return cells
 }
-
-// isCARHeader reports whether line has the start of the CBOR header of a CARv1 or CARv2 file.
-func isCARHeader(line string) bool {
-	start := line[:min(len(line), 16)]
-	return strings.Contains(start, "\xa2\x65roots") || strings.Contains(start, "\xa1\x67version")
-}

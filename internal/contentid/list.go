@@ -2,6 +2,7 @@ package contentid
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -13,16 +14,29 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLineLength bounds the memory for a file that is not a list.
-const maxLineLength = 1 << 16
+const (
+	// maxLineLength bounds the memory for a file that is not a list.
+	maxLineLength  = 1 << 16
+	readBufferSize = 32 << 10
+)
 
-// ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order mark.
-// It has one CID per line, in a format of extractCID or under a header that names the
+// ReadList streams the CIDs of a CAR file, a UTF-8 list, or a UTF-16 one with a byte order mark.
+// A list has one CID per line, in a format of extractCID or under a header that names the
 // column "cid"; "#" starts a comment. Empty inline content needs no provider, and is skipped.
 // A bad line yields an error that has its number and wraps ErrInvalid. Any other error ends the sequence.
 func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	return func(yield func(cid.Cid, error) bool) {
-		decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+		buffered := bufio.NewReaderSize(input, readBufferSize)
+		start, err := buffered.Peek(carPeekSize)
+		if isCAR(start) {
+			readCAR(input, buffered, yield)
+			return
+		}
+		var text io.Reader = buffered
+		if err != nil { // Peek has consumed the error
+			text = io.MultiReader(bytes.NewReader(start), failedReader{err})
+		}
+		decoded := transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 		reader := lineReader{input: bufio.NewReader(decoded)}
 		extract, isFirst := extractCID, true
 		for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
@@ -38,10 +52,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 				continue
 			}
 			if isFirst {
-				if isFirst = false; isCARHeader(line) {
-					yield(cid.Undef, errors.New("the input is a CAR file, expected one CID per line; list its blocks with `car ls`"))
-					return
-				}
+				isFirst = false
 				if header := parseHeader(line); header != nil {
 					extract = header.extractCID
 					continue
@@ -63,6 +74,10 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 		}
 	}
 }
+
+type failedReader struct{ err error }
+
+func (r failedReader) Read([]byte) (int, error) { return 0, r.err }
 
 // lineReader splits text at LF, CRLF or CR.
 type lineReader struct {

@@ -91,7 +91,10 @@ func readRecords(mediaType string, body io.Reader, onRecord func(Record)) (err e
 	case "application/json":
 		var records []json.RawMessage
 		records, decodeErr = decodeList(decoder)
-		for index := 0; index < len(records) && !addRecord(records[index]); index++ {
+		for _, encoded := range records {
+			if addRecord(encoded) {
+				break
+			}
 		}
 	default:
 		return fmt.Errorf("it answered with the content type %.40q, expected JSON", mediaType)

@@ -131,7 +131,10 @@ func newMethods(client *httpapi.Client, peer *wayfern.Peer) []method {
 			ctx, cancel := context.WithCancelCause(ctx)
 			defer cancel(nil)
 			err := peer.FindStream(ctx, func(yield func(cid.Cid, error) bool) {
-				for index := 0; index < len(ids) && yield(cid.Decode(ids[index])); index++ {
+				for _, id := range ids {
+					if !yield(cid.Decode(id)) {
+						return
+					}
 				}
 			}, nil, func(result wayfern.StreamedResult) {
 				if err := check(string(result.Outcome)); err != nil {

@@ -114,7 +114,11 @@ func TestBulkLookupProvesNothingFromIncompleteReplies(t *testing.T) {
 func TestBulkLookupHidesWithdrawnRecordsAndLeavesLongListsOpen(t *testing.T) {
 	n := simtest.NewNetwork(t, 20, 0)
 	withdrawn, popular := n.Store(n.OldClient, 5), n.NewContents(1)
-	simulation.Await(n.Cluster, func(done func(error)) { n.OldClient.Peer.Withdraw(withdrawn, func(_ int, err error) { done(err) }) })
+	n.OldClient.Peer.Withdraw(withdrawn, func(_ int, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
 	for range 20 {
 		n.Plant(popular[0], n.GetServers())
 	}
