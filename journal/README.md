@@ -84,6 +84,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
 - [One budget for background work](background-budget.md)
 - [Why `scale.json` collapsed](scale-collapse.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 
 ## Interfaces
 

@@ -5,3 +5,62 @@
 On one 32-core machine, `scale.json` answers 34% of its lookups on the disk and 99.96% on tmpfs (`f01beafe`, one run each). That scenario has a hundredth of the main job's ids, and 1,800 servers share its one disk. It cannot say what limits `scale-production.json`, whose 60 million ids need about 600 GB of memory with a process for each peer, and several hundred cores. So: with a disk for every 14 servers, which resource limits each phase, and does the migration finish?
 
 By estimate, the bulk writes need 200 cores and the first wave of upgrades up to 600, so the run uses 128 machines of 4 cores and one for the coordinators.
+
+## Method
+
+```sh
+wayfern-lab run lab/scenarios/scale-production.json --processes 0 --dedicated 1 --record-progress \
+    --hosts HOSTS --index INDEX --start-at TIME --history history-INDEX.jsonl.gz
+wayfern-lab check --timeline history-*.jsonl.gz
+wayfern-lab time-table history-*.jsonl.gz
+```
+
+The scenario is at full size and unchanged: 1,800 servers, 18,200 clients and 60.6 million ids, with a process for each peer. [The lab](../docs/lab.md#where-the-time-goes) defines the columns. The machines are AMD EPYC guests with 4 GiB a core and an MTU of 1,500. Their packets pass through tunnels that use their own cores, their disks are loop devices, and their speeds differ widely. Profiles are `perf record -a -g` for 10 s on four machines. Each table is one run. Times count from the start of a phase; the load starts at 120 s.
+
+## The limit
+
+The scenario is open-loop, so a phase cannot end before its last offer. The hardware's own limit is counted from these floors: 5.5 µs and 120 B for an announced copy, 250 µs for a first contact, 5 µs and 127 B for a copy by catch-up, and 37 MB/s for a machine's tunnel. The first three were measured on prototypes and on the transport, on faster cores. The last is an estimate.
+
+| Phase | Work | 512 cores need | 128 links need | Protocol and schedule need | Limit |
+|---|---|---|---|---|---|
+| Cold start | 20,000 starts | under 1 s | under 1 s | 60 s of starts, and 10 s until a server is settled | 70 s |
+| Bulk writes | 1.7 billion copies, in about 12 million first contacts | 24 s | 42 s | 300 s | 300 s |
+| First wave | 720 joins copy 330 million entries | 3 s | 9 s | 90 s, and 10 s | 100 s |
+| Second wave | 340 joins copy 100 million entries | 1 s | 3 s | 60 s, and 10 s | 70 s |
+| A policy | reaches 20,000 peers | under 1 s | under 1 s | one heartbeat | 15 s |
+| Recovery | | | | one lease | 10 s |
+
+So at the floors, the job would keep these machines under 15% busy, and take the 19 minutes of its schedule.
+
+## Run 1: `f01beafe`, 128 machines of 4 cores
+
+No violation. It answered **70.0%** of 1,183,234 lookups, stored **18.9 million** ids, never reached new-only, and had not recovered when it ended.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | What was waited for |
+|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 74 | 4, 10, 9, 1, 76 | the schedule, then settling |
+| Bulk writes, first 300 s | 300 | never | never | never | idle 18 to 27 on the median machine, under 10 on a tenth | the slowest servers |
+| Bulk writes, until the end | | | | | 39, 37, 12, 2, 10 | cores |
+| First wave | 100 | never | never | never | 42, 40, 12, 0, 5 | catch-up for 54% of all servers' time, a lease for 12% |
+| Prefer-new reaches the peers | 15 | 24 | 26 | 29 | 45, 40, 11, 0, 5 | heartbeats, and up to 10 s of polling |
+| Recovery from the split | 10 | never | never | never | 42, 41, 13, 0, 3 | cores |
+| Second wave | 70 | never | never | never | 41, 41, 13, 0, 5 | catch-up for 65%, a lease for 20% |
+| Recovery from the power loss | 10 | never | never | never | 42, 42, 13, 0, 3 | catch-up for 62%, a lease for 26% |
+
+Sending is kernel time and the tunnel's: 9% of all cores during the bulk writes, and 16% later. The disks were busy 13 to 22% of the time, but their kernel threads and system calls took 14% of the cores during the bulk writes.
+
+| Lookups, ms | First provider, p50 / p99 | Not found, p50 / p99 |
+|---|---|---|
+| Bulk writes, at 230 s | 14 / 221 | 47 / 426 |
+| First wave, at 480 s | 79 / 1,799 | 1,430 / failed |
+| After the split, at 900 s | 5,210 / failed | failed |
+
+**Why the last were last.** In the order of their effect:
+
+1. **Slower machines paced every provider.** A tenth of the machines lost 30 to 75% of their cores to other guests. Every bulk call meets every server, and had four regions in flight, so it moved at their pace while the median machine was a quarter idle. The median call took 94 s at first and 250 s a minute later. About 3,000 of 5,000 never ended. The servers took 3.2 million copies a second, of 5.6 million offered.
+2. **Restarts began a storm of renewals.** From the first upgrades on, providers sent up to 70,000 `Extend` calls a second, 50 million in all, although no record was due. Half timed out.
+3. **Failures multiplied.** At 900 s, 57,000 reads a second came with 35,000 walks, 12,000 requests for views and 22,000 relay calls. There were nearly as many retransmissions as calls.
+4. **Slow servers were removed.** The listed servers fell from 1,800 to 1,263, of which the power loss explains 86. The coordinators were idle. Each removal caused more copies.
+5. **Joins yielded to all of that.** 9 of the first wave's servers became ready in 12 minutes.
+
+**Wrong guesses.** I expected the cost of a copy and of a join to be the limit, since the benchmarks measure those. They matter: a stored copy took 140 µs of machine time, 75 of it in the nodes, where the benchmark has 15. But the job failed on waiting and on feedback, which no run on one machine had shown. The estimate of 200 cores for the bulk writes was too low by a factor of four.
