@@ -135,6 +135,8 @@ func (c *checker) applyEvent(event *history.Event) {
 		write := interval{event.BulkAnnounce.Start, event.Time}
 		c.countAnnounces(write, event.BulkAnnounce.StoredCount, true)
 		c.countAnnounces(write, event.BulkAnnounce.UnconfirmedCount, false)
+	case event.BulkBacklog != nil:
+		c.report.UnfinishedIDCount += event.BulkBacklog.Count
 	case event.LeaseConfirmed != nil:
 		c.applyLeaseConfirmed(event.Time, event.LeaseConfirmed)
 	case event.Withdrawal != nil:

@@ -61,6 +61,8 @@ type Report struct {
 	// LookupCount excludes the lookups counted in AbortedLookupCount.
 	LookupCount        int `json:"lookup_count"`
 	AbortedLookupCount int `json:"aborted_lookup_count"`
+	// UnfinishedIDCount is the background ids without a result when the run ended. No rate counts them.
+	UnfinishedIDCount int `json:"unfinished_id_count,omitempty"`
 }
 
 // PromiseReport is the judgement of one promise.

@@ -62,6 +62,14 @@ type BulkAnnounce struct {
 	UnconfirmedCount int    `json:"unconfirmed,omitempty"`
 }
 
+// BulkBacklog is emitted at the end of a run, for each provider with background ids whose call
+// has not returned, or has not started.
+type BulkBacklog struct {
+	Provider Peer   `json:"provider"`
+	Group    string `json:"group"`
+	Count    int    `json:"count"`
+}
+
 // Withdrawal is emitted just after a provider has withdrawn content ids. A
 // provider that only stops or goes offline has none.
 type Withdrawal struct {

@@ -38,6 +38,7 @@ type Event struct {
 	AnnounceStart   *AnnounceStart   `json:"announce_start,omitempty"`
 	AnnounceEnd     *AnnounceEnd     `json:"announce_end,omitempty"`
 	BulkAnnounce    *BulkAnnounce    `json:"bulk_announce,omitempty"`
+	BulkBacklog     *BulkBacklog     `json:"bulk_backlog,omitempty"`
 	Withdrawal      *Withdrawal      `json:"withdrawal,omitempty"`
 	LeaseSigned     *LeaseSigned     `json:"lease_signed,omitempty"`
 	LeaseConfirmed  *LeaseConfirmed  `json:"lease_confirmed,omitempty"`

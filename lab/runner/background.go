@@ -36,7 +36,9 @@ func (r *runner) scheduleBackground(g *scenario.RecordGroup) {
 	for index, s := range slots {
 		if r.isLocal(s.node) {
 			start := getBoundary(index)
-			r.scheduleBatch(&backgroundProvider{group: g, slot: s, first: start, next: start, end: getBoundary(index + 1), offset: r.loadRandom.Float64()})
+			p := &backgroundProvider{group: g, slot: s, first: start, next: start, end: getBoundary(index + 1), offset: r.loadRandom.Float64()}
+			r.backgroundProviders = append(r.backgroundProviders, p)
+			r.scheduleBatch(p)
 		}
 	}
 }
@@ -74,4 +76,12 @@ func (r *runner) scheduleBatch(p *backgroundProvider) {
 			r.scheduleBatch(p)
 		})
 	})
+}
+
+func (r *runner) recordBulkBacklogs() {
+	for _, p := range r.backgroundProviders {
+		if p.next < p.end {
+			r.record(history.Event{BulkBacklog: &history.BulkBacklog{Provider: p.slot.node.getPeer(), Group: p.group.Name, Count: int(p.end - p.next)}})
+		}
+	}
 }

@@ -64,14 +64,15 @@ type runner struct {
 	readyTime history.Time
 	events    []history.Event
 
-	population   population
-	links        linkState
-	groups       []*group
-	contents     contentState
-	monitor      monitor
-	probes       probeState
-	commands     operationQueue
-	commandCount int
+	population          population
+	links               linkState
+	groups              []*group
+	backgroundProviders []*backgroundProvider
+	contents            contentState
+	monitor             monitor
+	probes              probeState
+	commands            operationQueue
+	commandCount        int
 	// holderRound counts the holder samples.
 	holderRound int
 	faultCount  int
@@ -196,6 +197,7 @@ func (r *runner) drain() {
 			r.openCalls[call]()
 		}
 		clear(r.openCalls)
+		r.recordBulkBacklogs()
 		r.recordPendingPolicy()
 		r.sampleUsage(true, func() { r.drainProbes(func() { r.isDone = true }) })
 	})

@@ -16,6 +16,8 @@ const (
 	minWaveShare = 0.1
 	// recoveryWindow is how long after a fault's end a failed lookup counts toward its recovery.
 	recoveryWindow = 2 * time.Minute
+	// minQuietTime without a failed lookup must end that window, or the peer has not recovered.
+	minQuietTime = 15 * time.Second
 )
 
 // task is one peer's part of a phase.
@@ -100,18 +102,21 @@ func (p *phase) addProgressTask(s *session, start history.Time, isFinished func(
 
 // listBulkPhases has a phase for each group of background ids. A provider has finished when its last call has returned.
 func listBulkPhases(events []history.Event) (phases []phase) {
-	for i := range events {
-		call := events[i].BulkAnnounce
-		if call == nil {
-			continue
-		}
-		name := "announce " + call.Group
+	addTask := func(group string, start, scheduled history.Time, t task) {
+		name := "announce " + group
 		index := slices.IndexFunc(phases, func(p phase) bool { return p.name == name })
 		if index < 0 {
 			index, phases = len(phases), append(phases, phase{name: name, start: never})
 		}
 		p := &phases[index]
-		p.start, p.offerEnd, p.tasks = min(p.start, call.Start), max(p.offerEnd, call.Scheduled), append(p.tasks, task{call.Provider, events[i].Time})
+		p.start, p.offerEnd, p.tasks = min(p.start, start), max(p.offerEnd, scheduled), append(p.tasks, t)
+	}
+	for i := range events {
+		if call := events[i].BulkAnnounce; call != nil {
+			addTask(call.Group, call.Start, call.Scheduled, task{call.Provider, events[i].Time})
+		} else if backlog := events[i].BulkBacklog; backlog != nil {
+			addTask(backlog.Group, events[i].Time, 0, task{backlog.Provider, never})
+		}
 	}
 	return phases
 }
@@ -149,16 +154,25 @@ func listRecoveryPhases(events []history.Event, peers peerIndex) (phases []phase
 		for _, s := range peers.listRunning(p.start) {
 			p.tasks = append(p.tasks, task{s.Peer, p.start})
 		}
-		limit := p.start + recoveryWindow
-		for _, event := range events[i:] {
-			if event.FaultStart != nil {
-				limit = min(limit, event.Time)
-			}
-			if call := event.Lookup; call != nil && call.Outcome == history.Unavailable && p.start <= call.Scheduled && event.Time < limit {
-				p.tasks = append(p.tasks, task{call.Reader, call.Scheduled})
-			}
-		}
+		p.addFailedLookups(events[i:])
 		phases = append(phases, p)
 	}
 	return phases
+}
+
+// addFailedLookups takes the events from the end of a fault on.
+func (p *phase) addFailedLookups(events []history.Event) {
+	limit := min(p.start+recoveryWindow, events[len(events)-1].Time)
+	if index := slices.IndexFunc(events, func(event history.Event) bool { return event.FaultStart != nil }); index >= 0 {
+		limit = min(limit, events[index].Time)
+	}
+	for i := 0; i < len(events) && events[i].Time <= limit; i++ {
+		if call := events[i].Lookup; call != nil && call.Outcome == history.Unavailable && call.Scheduled >= p.start {
+			end := call.Scheduled
+			if events[i].Time > limit-minQuietTime {
+				end = never
+			}
+			p.tasks = append(p.tasks, task{call.Reader, end})
+		}
+	}
 }

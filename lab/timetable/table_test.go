@@ -116,4 +116,9 @@ func TestPolicyBulkAndRecoveryPhasesEndWithTheirLastTask(t *testing.T) {
 	assertTimes(t, b.getRow(t, "policy 1, prefer-new"), 200, 0, 5, 9, 10)
 	assertTimes(t, b.getRow(t, "announce all"), 50, 10, 14, 18, 19)
 	assertTimes(t, b.getRow(t, "recovery from partition 1"), 250, 0, 0, 0, 20)
+
+	b.add(365, history.Event{Lookup: &history.Lookup{Reader: 5, Scheduled: 360 * time.Second, Outcome: history.Unavailable}})
+	b.add(400, history.Event{BulkBacklog: &history.BulkBacklog{Provider: 0, Group: "all", Count: 1}})
+	assertTimes(t, b.getRow(t, "announce all"), 50, 10, 15, 19, -1)
+	assertTimes(t, b.getRow(t, "recovery from partition 1"), 250, 0, 0, 20, -1)
 }
