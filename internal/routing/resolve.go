@@ -42,16 +42,18 @@ func (r *Router) RevalidateOwnRegion(done func()) {
 	r.walkToView(WalkOptions{Version: keyspace.BaseVersion, Target: r.position, IsUpkeep: true}, func(*view.View, []identity.Endpoint) { done() })
 }
 
-func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identity.Endpoint)) {
-	version, position := options.Version, options.Target
+func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identity.Endpoint)) *Walk {
+	version, position, onReply := options.Version, options.Target, options.OnReply
 	cached := r.Directory.FindView(version, position)
 	var walk *Walk
 	options.Approaches = cached == nil
 	options.OnSend = func(to identity.Endpoint, query *Query) { query.NeedsView = walk.MayBeInRegion(to) }
-	options.OnReply = func(identity.Endpoint, *Query, *Reply, error) {
+	options.OnReply = func(from identity.Endpoint, query *Query, reply *Reply, err error) {
 		if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
 			walk.Stop()
 			done(v, nil)
+		} else if onReply != nil {
+			onReply(from, query, reply, err)
 		}
 	}
 	options.OnDone = func(result WalkResult) {
@@ -61,6 +63,7 @@ func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identit
 		done(r.Directory.FindView(version, position), result.Closest)
 	}
 	walk = r.StartWalk(options)
+	return walk
 }
 
 // IsOutgrown reports whether the keyspace has grown so much since v that its region has probably split.

@@ -27,7 +27,8 @@ type WalkOptions struct {
 	// Approaches makes the walk first head for the nearest replica, in the least
 	// time, for a caller that stops it there. If it is not stopped, it becomes exact.
 	Approaches bool
-	// IsSerial makes the approach send a request only when all others are overdue.
+	// IsSerial makes the approach send a request only when all others are overdue, and keeps
+	// an exact walk from asking all the closest servers at once.
 	IsSerial bool
 	// WaitsForSeed makes the walk of a peer that has just started wait for its first contact.
 	WaitsForSeed bool
@@ -153,7 +154,7 @@ func (w *Walk) advance() {
 		case c.state == stateExcluded, c.state == stateNew && w.requestCount >= maxWalkRequestCount:
 			continue
 		case c.state == stateReplied:
-			if repliedCount++; viableCount == 0 {
+			if repliedCount++; viableCount == 0 && !w.options.IsSerial {
 				limit = keyspace.ReplicaCount // the closest server knows nobody closer
 			}
 		case c.state == stateNew && w.waitingCount < limit+slowCount && (!isSerial || w.waitingCount == 0):

@@ -39,7 +39,7 @@ func (r *round) isSuperseded() bool {
 // regions, whose views do not replace it. A walk finds the present one.
 func (r *round) revalidate(isAcknowledged bool) {
 	if r.view != nil && !isAcknowledged && !r.isSuperseded() {
-		r.router.Revalidate(r.keyspace, r.position, func(*view.View, []identity.Endpoint) {})
+		r.router.CheckView(r.keyspace, r.position)
 	}
 }
 

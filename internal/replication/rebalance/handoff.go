@@ -138,7 +138,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	}
 	finish := func() {
 		if !hasReply {
-			rb.Router.Revalidate(rb.Version, position, func(*view.View, []identity.Endpoint) {})
+			rb.Router.CheckView(rb.Version, position)
 		}
 		check(true)
 	}

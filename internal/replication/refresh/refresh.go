@@ -145,7 +145,7 @@ func (rf *Refresher) refreshRegion(v *view.View, fingerprints []keyfilter.Finger
 	}
 	intent.Start(func() {
 		if rf.history = intent.History; !intent.HasAcknowledgement {
-			rf.Router.Revalidate(rf.Version, fingerprints[0].GetFirstPosition(), func(*view.View, []identity.Endpoint) {})
+			rf.Router.CheckView(rf.Version, fingerprints[0].GetFirstPosition())
 		}
 		var entries []keyfilter.Entry
 		for index, deadline := range intent.Deadlines {
