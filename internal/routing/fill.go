@@ -59,14 +59,17 @@ func (r *Router) askNearest(s *space, source *entry, prefix keyspace.Prefix, max
 
 // fill improves the table in up to passCount passes, for as long as they make progress.
 func (r *Router) fill(s *space, passCount int, done func()) {
-	count, fillPart, hasProgress := segmentCount, r.fillSegment, false
+	count, concurrency, fillPart, hasProgress := segmentCount, fillConcurrency, r.fillSegment, false
+	if !r.isServer() && s.version != keyspace.BaseVersion && len(s.serverCounts) == 0 { // the first reply may show that it isFilledByBase
+		concurrency = 1
+	}
 	if r.isServer() {
 		count, fillPart = s.table.getNeighborhoodDepth()+1, r.fillBucket
 		if v := r.findOwnView(s.version); v != nil {
 			count = min(count, v.Prefix.Len()) // SyncNeighbors fills the others
 		}
 	}
-	host.ForEach(count, fillConcurrency, func(index int, finish func()) {
+	host.ForEach(count, concurrency, func(index int, finish func()) {
 		fillPart(s, index, func(isImproved bool) {
 			hasProgress = hasProgress || isImproved
 			finish()
@@ -80,11 +83,21 @@ func (r *Router) fill(s *space, passCount int, done func()) {
 	})
 }
 
+// isFilledByBase reports whether s is a client's, and has so many of the base keyspace's servers
+// that the referrals of that fill both tables. Its first segment still samples the sizes of s.
+func (r *Router) isFilledByBase(s *space) bool {
+	return !r.isServer() && s.version != keyspace.BaseVersion && len(s.serverCounts) > 0 && 3*r.getServerCount(s) >= 2*r.getServerCount(r.getSpace(keyspace.BaseVersion))
+}
+
 // fillSegment asks for a client's referrals if the segment is due, there is a much
 // nearer source than last time, or the network has grown. SendQuery stores them.
 func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 	prefix := keyspace.NewPrefix(keyspace.Position{byte(index << (8 - segmentBitCount))}, segmentBitCount)
 	last := &s.refresh.segments[index]
+	if index > 0 && r.isFilledByBase(s) {
+		done(false)
+		return
+	}
 	source, cost := r.findSource(s, prefix)
 	if source == nil || last.sourceCost != 0 && !isFaster(cost+cost/4, last.sourceCost) && 2*r.getServerCount(s) <= 3*last.serverCount {
 		done(false)

@@ -122,7 +122,7 @@ func (r *Router) recordJoin(s *space, hasSucceeded bool) {
 // It spares the key agreements of a walk, unless the table stays small or no seed is near.
 func (r *Router) joinByReferrals(s *space, done func()) {
 	r.fill(s, 1, func() {
-		if r.isSmall(s) {
+		if r.isSmall(s) && !r.isFilledByBase(s) {
 			r.joinByWalk(s, done)
 			return
 		}
