@@ -167,6 +167,9 @@ func (r *runner) withdraw(provider *node, batch []*content, isImmediate bool, do
 	event, withdraw := &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids)}, r.world.WithdrawAtExpiry
 	if isImmediate {
 		event.IsImmediate, event.Start, withdraw = true, r.getTime(), r.world.Withdraw
+		for _, c := range batch { // no target expects it from now on
+			c.storedExpiry = min(c.storedExpiry, r.getTime())
+		}
 	}
 	withdraw(provider.id, ids, func(err error) {
 		event.HasFailed = err != nil // after a stop, or on a full disk

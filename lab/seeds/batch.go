@@ -37,6 +37,10 @@ type Summary struct {
 	// FaultFreeCallCount counts the calls that LowAvailabilitySeeds judges, and FailedFaultFreeCallCount those that failed.
 	FaultFreeCallCount       int `json:"fault_free_call_count"`
 	FailedFaultFreeCallCount int `json:"failed_fault_free_call_count"`
+	// DiskLoss is the part of those two counts in the seeds that destroy most disks of some key's replicas.
+	DiskLoss CallCounts `json:"disk_loss"`
+	// UnexplainedSeeds is the other LowAvailabilitySeeds.
+	UnexplainedSeeds []uint64 `json:"unexplained_seeds"`
 
 	ViolationCount       int `json:"violation_count"`
 	LookupCount          int `json:"lookup_count"`
@@ -48,6 +52,13 @@ type Summary struct {
 	CheckCounts map[string]int `json:"check_counts"`
 	// Coverage has the number of seeds that reached each kind of fault and state.
 	Coverage map[string]int `json:"coverage"`
+}
+
+// CallCounts describes the calls outside faults of some seeds.
+type CallCounts struct {
+	SeedCount   int `json:"seed_count"`
+	CallCount   int `json:"call_count"`
+	FailedCount int `json:"failed_count"`
 }
 
 // Run simulates the scenario of seed.
@@ -62,7 +73,7 @@ func Run(ctx context.Context, seed uint64) (*runner.Result, []history.Event, err
 // RunBatch runs count seeds from first on parallelism goroutines, until ctx ends.
 // onSeed gets each seed's failure, or nil, one call at a time.
 func RunBatch(ctx context.Context, first uint64, count, parallelism int, onSeed func(*Failure)) (*Summary, error) {
-	summary := &Summary{Failures: []Failure{}, LowAvailabilitySeeds: []uint64{}, CheckCounts: map[string]int{}, Coverage: map[string]int{}}
+	summary := &Summary{Failures: []Failure{}, LowAvailabilitySeeds: []uint64{}, UnexplainedSeeds: []uint64{}, CheckCounts: map[string]int{}, Coverage: map[string]int{}}
 	var mutex sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(parallelism)
@@ -84,6 +95,7 @@ func RunBatch(ctx context.Context, first uint64, count, parallelism int, onSeed 
 	}
 	slices.SortFunc(summary.Failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
 	slices.Sort(summary.LowAvailabilitySeeds)
+	slices.Sort(summary.UnexplainedSeeds)
 	summary.Passed = len(summary.Failures) == 0
 	return summary, nil
 }
@@ -100,6 +112,11 @@ func (s *Summary) addRun(seed uint64, result *runner.Result, events []history.Ev
 		if s.FaultFreeCallCount += callCount; failedCount > 0 {
 			s.FailedFaultFreeCallCount += failedCount
 			s.LowAvailabilitySeeds = append(s.LowAvailabilitySeeds, seed)
+		}
+		if destroysMajority(events) {
+			s.DiskLoss = CallCounts{s.DiskLoss.SeedCount + 1, s.DiskLoss.CallCount + callCount, s.DiskLoss.FailedCount + failedCount}
+		} else if failedCount > 0 {
+			s.UnexplainedSeeds = append(s.UnexplainedSeeds, seed)
 		}
 		for feature := range listFeatures(events, &result.Check) {
 			s.Coverage[feature]++

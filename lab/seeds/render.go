@@ -18,6 +18,8 @@ func (s *Summary) String() string {
 	fmt.Fprintf(&text, "Checks by promise: %s\nSeeds that reached: %s\n", formatCounts(s.CheckCounts), formatCounts(s.Coverage))
 	fmt.Fprintf(&text, "Seeds with an indefinite answer outside faults and overloads: %s\n", formatSeeds(s.LowAvailabilitySeeds))
 	fmt.Fprintf(&text, "Failed calls outside faults and overloads: %d of %d\n", s.FailedFaultFreeCallCount, s.FaultFreeCallCount)
+	fmt.Fprintf(&text, "Without the %d seeds that destroy most disks of some key: %d of %d, in seeds: %s\n", s.DiskLoss.SeedCount,
+		s.FailedFaultFreeCallCount-s.DiskLoss.FailedCount, s.FaultFreeCallCount-s.DiskLoss.CallCount, formatSeeds(s.UnexplainedSeeds))
 	var failed []uint64
 	for _, failure := range s.Failures {
 		failed = append(failed, failure.Seed)
