@@ -20,7 +20,7 @@ State: fixed
 - A sample of v2 against v1 is impossible. A v2 holder lacks the multihash, so it cannot compute a record's v1 position. That is the privacy promise.
 - Forward without `await_complete`, the provider could keep the records only by renewing v1, which would break the promise that new-only ends v1 writes. Waiting for it is what `await_complete`, the default, does.
 
-**Second fix.** [Passes](proven-completeness.md). Holders convert v1's records before v1 writes stop, so a provider needs to send v2 only leases. Back, a provider marks its leases while its fill of v1 is pending, and v1 is complete only when v2 has no such lease.
+**Second fix.** [Passes](proven-completeness.md). Holders convert v1's records before v1 writes stop, or in a large network [soon after](proven-completeness.md#a-stop-that-fits-60-million-records), so a provider needs to send v2 only leases. Back, a provider marks its leases while its fill of v1 is pending, and v1 is complete only when v2 has no such lease.
 
 **Tests.** `TestRecordsOutlastAFillThatIsSlowerThanTheirLeases`, `TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon`, `TestFillExceedsMaxAnnounceRateToEndBeforeTheExpiry`, `TestOldProviderRenewsV2UntilItHasFilledV1` and `TestRetryResendsOnlyTheDifferingRangesOfACell` fail without their fixes. `TestMaxAnnounceRateIsExceededOnlyAsFarAsAFillNeeds` and `TestMaxAnnounceRateHoldsForAFillOfExpiredRecords` bound the rate. The script passes in both directions at 60 kB/s, and back with a new provider at 10 kB/s, as do its controls. `TestRecordsOutlastAFillThatTheNetworkDelays` fails in both directions without the second fix.
 

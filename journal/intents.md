@@ -31,9 +31,11 @@ The entry counts are estimates. The third option needs durable fences and a dura
 
 ## Who refreshes
 
-I planned ranks: the closest replica refreshes first, and each further one an hour later. None are needed. Each holder sweeps at its own random times, and the first to find a key due tells the others the new deadline. Two refresh the same key only if their pages overlap within a round trip. A part of the fingerprint delays the due time by up to one sweep interval, which divides a bulk announce among its holders.
+I planned ranks: the closest replica refreshes first, and each further one an hour later. None are needed. Each holder sweeps at its own random times, and the first to find a key due tells the others the new deadline. Two refresh the same key only if their pages overlap within a round trip. A random delay of up to one sweep interval divides a bulk announce among its holders.
 
 With 3,000 keys on 30 simulated servers, each key was refreshed 4.7 times in 3 H, so no refresh was duplicated to a visible degree. One costs 11.8 B a replica, with the confirmation and the replies. For 665,000 keys that is about 7 MB a day.
+
+**That test hid a cost.** Its keys came from one call. With keys of all ages, nearly every sweep of every holder finds a few that are due, and sends 30 to 45 requests for them: 547,000 calls in `faults.json`, whose H is 77 s. A page with fewer than 1,024 due keys now adds the oldest others, so the keys of a small store share one deadline. Each page draws its due age, instead of each key. The same scenario then made 81,000 calls (simulated, one run). One refresh of each region in H/2 would be about 10,000. The rest was not traced; holders that share only part of their keys, and retries during splits, both add some.
 
 A request that shows a short deadline starts a sweep within a renewal interval, and so does a revision that changes K. Without the latter, the first renewal after a raised lifetime resent the catalog.
 

@@ -85,6 +85,24 @@ Each mutation breaks one rule, with 7 replicas:
 - **A withdrawal that lasts K does not stop a restored catalog.** Its lease revives the claim on a holder that missed the withdrawal, and that holder's refreshes then outlast any retention.
 - **Settled acknowledgements are needed.** The earlier model never failed without that rule.
 
+## The product's coverage rules
+
+The product departed from the table above in four rules. The model now has them instead, and its first design is in `f01beaf`.
+
+| Rule | Mutation | First failing schedule |
+|---|---|---|
+| A restart starts no epoch. The server copies within its view after 2 L, and an intent counts the acknowledgements of one L. | it copies at once | 463 |
+| | an intent counts acknowledgements of any age | 751 |
+| A pull of every replica of a view, with its disk of that time, and of every present one, covers it. | it may omit one | 1,059 |
+| | it counts a replaced disk | 7 |
+| A gap ends H + K + 4ε + 2 L after its view. A majority that is cut off for H suspends that. | no suspension | 172 |
+| | it ends after K | 122 |
+| Record coverage does not wait for deadlines, and a copy may keep a stale one. | a read that omits a dormant claim is authoritative | 198 |
+
+These rules had no violation in 10,000 schedules with 7 replicas, nor in 60 of each larger configuration. Two properties are weaker, as the product's promises are. An intent whose acknowledging servers were all rolled back may be lost by a pull of every replica ([bug 13](bug-13-restored-disks.md)). A server that has copied a record may hold it dormant, which makes a lookup `UNAVAILABLE`.
+
+With the first 15 faults and two more, four of the new mutations and the missing fence passed 3,000 schedules. Soon after the start every key has an entry on every replica, so few faults meet a first announce. Four sequences of faults now begin with one. A handoff that deletes its entries still fails in no schedule, so the model does not show that the product's rule is needed.
+
 ## Wrong guesses
 
 Random faults alone did not show that copies must inherit the mark of a full filter: no failure in 3,000 schedules. It took a fault that fills all filters and then adds servers. Adding that fault shifted the schedules, and the missing fence stopped failing in 3,000. Servers learn a new view within 3 ticks, so a stale intent has little time; a wave of joins directly before a coordinator outage gives it more. Both show that a clean run says little about interleavings that no fault aims at.
@@ -94,7 +112,7 @@ Random faults alone did not show that copies must inherit the mark of a full fil
 - One replica set a keyspace, one provider, and exact keys, so no collisions of fingerprints.
 - Today's proof of absence, with its holds, is not modelled. Neither is the rule that combines the two keyspaces' answers.
 - No lowered lifetime, waiver or dishonest peer.
-- The time of a fence comes from global knowledge. The product must learn it from reports, which can only make gaps last longer.
+- Coordinators always remove a silent server, and know which view it has.
 - The search is random, so a rare defect can remain.
 
 The product was later [checked on real processes](key-filter-check.md).

@@ -21,14 +21,14 @@ A handoff deletes no entry. That costs memory for K, but no copy can race with a
 
 ## Where the product differs from the model
 
-| Model | Product | Why |
+| First model | Product | Why |
 |---|---|---|
 | An unclean start begins a new epoch. | The server waits 2 L, and copies within the same view. A writer counts only the acknowledgements of one L. | A new view for each restart would reach every reader. The new epoch only had to end the intents in flight. |
 | Restarted servers cover their epoch only by a copy from Q others. | Also by pulling every replica of that view, and every present one. | After a power loss nobody would be a source for 7 days. The union lacks an entry only if all its holders were rolled back, which already loses the record ([bug 13](bug-13-restored-disks.md)). |
 | A gap ends K + 4ε after Q replicas were fenced, by global knowledge. | It ends H + K + 4ε after its epoch. A hold that outlasts H, or a shorter K, suspends that for the whole network. | Coordinators already prolong the holds of a majority that may still take writes, so no new report is needed. |
 | A replica counts if it covers each epoch or Q sources do. | R leased replicas, and Q covering servers for each epoch. | It is the same condition when Q is 10, and needs no list of sources in a reply. |
 
-The model checks none of the first three. Directed tests and `test/mutation` do. One case remains, by reading: if over two thirds of the servers are silent for 7 days, nobody becomes a suspect, and the horizon passes. An absence quorum has the same limit after H.
+The model [now has](key-filter-model.md#the-products-coverage-rules) the first three. Directed tests and `test/mutation` check the code. One case remains, by reading: if over two thirds of the servers are silent for 7 days, nobody becomes a suspect, and the horizon passes. An absence quorum has the same limit after H.
 
 ## Copies
 

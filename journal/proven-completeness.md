@@ -24,6 +24,22 @@ The alternatives were reasoned, not built.
 
 Both horizons stay. They are the proof for stored records, also of offline providers, and the model checks them. A pass can only delay a policy.
 
+## A stop that fits 60 million records
+
+Without `await_complete`, v1 writes stopped only after a whole pass. In `scale-production.json` that is 256 ranges of 457 pages, one page an epoch at best, and v2 lacks most records, since providers fill it over 22 h. By that count the pass needs over 8 minutes and 600 million requests, and the scenario has 2 minutes. No faster pass fits either: the first announce of those records takes all machines for 5 minutes.
+
+| Option | Outcome |
+|---|---|
+| Stop at once, and convert afterwards | Rejected by reasoning: `TestRecordsOutlastAFillThatTheNetworkDelays` has servers that take no conversion, and nothing would show that before the stop. |
+| Providers renew their v1 leases until they have filled v2 | Not built. New-only would still show the regions of their ids to v1 servers. |
+| Stop once the pass is on schedule, and go on converting | Chosen. A small store still ends its pass first. A large one shows a rate, on a random sample of 131,072 records. |
+
+The price is the outage that a slow provider's records survive after the stop: half of the margin instead of all of it, as during any fill. The default, `await_complete`, is unchanged.
+
+Passes that no mark awaits are now spread over a third of the margin, and an epoch starts at most an eighth of the ranges, or 32. The pass begins when the gate may be met, with missing peers counted as upgraded, so it overlaps with the retention and the dwell.
+
+With 90 simulated servers and a twentieth of the background ids for each, one run had all four phases on time and no failed call outside faults.
+
 ## Fills of v1
 
 No v2 holder can compute a v1 position, so only the provider knows whether it has filled v1. It says so in its leases, and a pass over v2 looks for them.
