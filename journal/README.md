@@ -52,6 +52,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Coordinators](coordinators.md)
 - [Sharding the coordinators](coordinator-shards.md)
 - [Telling churn from a split](split-detection.md)
+- [Slow servers keep their leases](slow-servers.md)
 - [A model of the key filter](key-filter-model.md)
 - [The key filter's table, coverage and reads](key-filter.md)
 - [Intents and deadlines](intents.md)

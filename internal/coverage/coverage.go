@@ -174,14 +174,20 @@ func SelectQuorum(sources []Map, minCount int, keys keyspace.Set, last view.Epoc
 	}
 	slices.Sort(starts)
 	sets := make([]keyspace.Set, len(sources))
-	for _, first := range slices.Compact(starts) {
-		if keys.IsEmpty() {
-			break
-		}
+	selectCovered := func(first view.Epoch) keyspace.Set {
 		for i, source := range sources {
 			sets[i] = source.GetKeys(Interval{first, last}).Intersect(keys)
 		}
-		covered := keyspace.SelectAtLeast(minCount, sets)
+		return keyspace.SelectAtLeast(minCount, sets)
+	}
+	if starts = slices.Compact(starts); len(starts) > 2 { // a key without a quorum would be tried with every start
+		keys = selectCovered(last)
+	}
+	for _, first := range starts {
+		if keys.IsEmpty() {
+			break
+		}
+		covered := selectCovered(first)
 		if !covered.IsEmpty() {
 			covered = covered.Subtract(getBlocked(Interval{first, last}))
 		}

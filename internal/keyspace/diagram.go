@@ -58,15 +58,15 @@ func (n node) pack() uint64 {
 // child first, and only those that the root reaches.
 type builder struct {
 	diagram    []byte
-	references map[uint64]int
+	references referenceTable
 	// memo is for the user's subproblems.
-	memo map[uint64]int
+	memo referenceTable
 }
 
-var builders = sync.Pool{New: func() any { return &builder{references: map[uint64]int{}, memo: map[uint64]int{}} }}
+var builders = sync.Pool{New: func() any { return &builder{} }}
 
-// maxPooledNodeCount keeps one large set from making every later clear slow.
-const maxPooledNodeCount = 256
+// maxPooledNodeCount keeps one large set from spreading the later ones over more memory than a cache has.
+const maxPooledNodeCount = 1024
 
 // buildSet returns the set whose root addRoot adds.
 func buildSet(addRoot func(*builder) int) (set Set) {
@@ -76,10 +76,10 @@ func buildSet(addRoot func(*builder) int) (set Set) {
 	} else {
 		set.diagram = string(b.diagram)
 	}
-	if len(b.memo)+len(b.references) <= maxPooledNodeCount {
+	if b.memo.count+b.references.count <= maxPooledNodeCount {
 		b.diagram = b.diagram[:0]
-		clear(b.references)
-		clear(b.memo)
+		b.references.clear()
+		b.memo.clear()
 		builders.Put(b)
 	}
 	return set
@@ -90,10 +90,10 @@ func (b *builder) addNode(bitIndex, zero, one int) int {
 		return zero
 	}
 	packed := node{bitIndex, zero, one}.pack()
-	reference, exists := b.references[packed]
+	reference, exists := b.references.get(packed)
 	if !exists {
-		reference = len(b.references) + leafCount
-		b.references[packed], b.diagram = reference, binary.LittleEndian.AppendUint64(b.diagram, packed)
+		reference, b.diagram = b.references.count+leafCount, binary.LittleEndian.AppendUint64(b.diagram, packed)
+		b.references.add(packed, reference)
 	}
 	return reference
 }
@@ -124,7 +124,7 @@ func (b *builder) addCombination(op operator, left, right Set, x, y int) int {
 		return op.evaluate(0, y)
 	}
 	key := uint64(x)<<referenceBits | uint64(y)
-	reference, isKnown := b.memo[key]
+	reference, isKnown := b.memo.get(key)
 	if !isKnown {
 		leftNode, rightNode := left.getNode(x), right.getNode(y)
 		bitIndex := min(leftNode.bitIndex, rightNode.bitIndex)
@@ -132,7 +132,7 @@ func (b *builder) addCombination(op operator, left, right Set, x, y int) int {
 		y0, y1 := rightNode.split(y, bitIndex)
 		zero := b.addCombination(op, left, right, x0, y0)
 		reference = b.addNode(bitIndex, zero, b.addCombination(op, left, right, x1, y1))
-		b.memo[key] = reference
+		b.memo.add(key, reference)
 	}
 	return reference
 }

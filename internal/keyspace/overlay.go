@@ -21,16 +21,17 @@ func NewOverlay(maxNodeCount int) *Overlay {
 // the limit. It takes at most maxNodeCount steps for each set.
 func (o *Overlay) TryAdd(sets ...Set) bool {
 	nodes := o.nodes
-	var references pairReferences
+	var references referenceTable
 	for _, set := range sets {
 		if set.getRoot() < leafCount {
 			continue
 		}
 		refined := make([]node, 0, len(nodes)+len(nodes)/8)
-		references.reset(len(nodes))
+		references.clear()
 		var addNode func(x, y int) int
 		addNode = func(x, y int) int {
-			reference, isKnown := references.get(x, y)
+			key := uint64(x)<<referenceBits | uint64(y)
+			reference, isKnown := references.get(key)
 			if isKnown || len(refined) > o.maxNodeCount {
 				return reference
 			}
@@ -41,7 +42,7 @@ func (o *Overlay) TryAdd(sets ...Set) bool {
 				y0, y1 := right.split(y, added.bitIndex)
 				added.zero, added.one = addNode(x0, y0), addNode(x1, y1)
 			}
-			references.put(x, y, len(refined))
+			references.add(key, len(refined))
 			refined = append(refined, added)
 			return len(refined) - 1
 		}
@@ -52,37 +53,4 @@ func (o *Overlay) TryAdd(sets ...Set) bool {
 	}
 	o.nodes = nodes
 	return true
-}
-
-// pairReferences maps a node x of an overlay and a node y of a set to a node of the refined
-// overlay. Most x pair with one y, and a map entry for each would dominate the cost of TryAdd.
-type pairReferences struct {
-	firstPairs []firstPair
-	otherPairs map[[2]int]int
-}
-
-type firstPair struct {
-	y, reference int32
-	exists       bool
-}
-
-func (p *pairReferences) reset(nodeCount int) {
-	p.firstPairs = append(p.firstPairs[:0], make([]firstPair, nodeCount)...)
-	p.otherPairs = map[[2]int]int{}
-}
-
-func (p *pairReferences) get(x, y int) (reference int, exists bool) {
-	if first := p.firstPairs[x]; !first.exists || int(first.y) == y {
-		return int(first.reference), first.exists
-	}
-	reference, exists = p.otherPairs[[2]int{x, y}]
-	return reference, exists
-}
-
-func (p *pairReferences) put(x, y, reference int) {
-	if p.firstPairs[x].exists {
-		p.otherPairs[[2]int{x, y}] = reference
-	} else {
-		p.firstPairs[x] = firstPair{int32(y), int32(reference), true}
-	}
 }

@@ -55,12 +55,12 @@ func NewReplicaKeys(id Position, ids []Position) Set {
 				bitIndex++
 			}
 			key := uint64(bitIndex*ReplicaCount + closerCount)
-			reference, isKnown := b.memo[key]
+			reference, isKnown := b.memo.get(key)
 			if !isKnown {
 				count, bit := siblingCounts[bitIndex], id.Bit(bitIndex)
 				zero := add(bitIndex+1, closerCount+count*bit, undecidedCount-count)
 				reference = b.addNode(bitIndex, zero, add(bitIndex+1, closerCount+count*(1-bit), undecidedCount-count))
-				b.memo[key] = reference
+				b.memo.add(key, reference)
 			}
 			return reference
 		}
@@ -150,9 +150,9 @@ func (s Set) Union(other Set) Set {
 // Intersect returns the positions in both s and other.
 func (s Set) Intersect(other Set) Set {
 	switch {
-	case s == other || other == FullSet():
+	case s == other || other == FullSet() || s.IsEmpty():
 		return s
-	case s == FullSet():
+	case s == FullSet() || other.IsEmpty():
 		return other
 	}
 	return combine(opAnd, s, other)
@@ -161,7 +161,7 @@ func (s Set) Intersect(other Set) Set {
 // Subtract returns the positions in s and not in other.
 func (s Set) Subtract(other Set) Set {
 	switch {
-	case s == other:
+	case s == other || s.IsEmpty():
 		return Set{}
 	case other.IsEmpty():
 		return s

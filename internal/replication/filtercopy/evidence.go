@@ -1,6 +1,7 @@
 package filtercopy
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -38,6 +39,10 @@ type source struct {
 type evidence struct {
 	sources []*source
 	views   []pastView
+	// combinable caches listCombinable, or is nil.
+	combinable []*source
+	// checkedGaps has the gaps to which these sources and views add nothing, and the server's view at that time.
+	checkedGaps map[coverage.Gap]*view.View
 }
 
 func (e *evidence) findSource(id identity.PeerID) *source {
@@ -56,6 +61,7 @@ func (e *evidence) countPulls(id identity.PeerID) int {
 
 // addPull records a pull that has the entries of pulled from the server id, which has reported state.
 func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled coverage.Map) {
+	e.combinable, e.checkedGaps = nil, nil
 	s := e.findSource(id)
 	if s == nil {
 		s = &source{id: id}
@@ -73,6 +79,7 @@ func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled covera
 
 // addView also forgets the views that none of gaps needs.
 func (e *evidence) addView(added pastView, gaps []coverage.Gap) {
+	maps.DeleteFunc(e.checkedGaps, func(gap coverage.Gap, _ *view.View) bool { return added.describes(gap) })
 	e.views = append(slices.DeleteFunc(e.views, func(past pastView) bool { return past.ID == added.ID || !slices.ContainsFunc(gaps, past.describes) }), added)
 }
 
@@ -108,14 +115,21 @@ func (e *evidence) addOwnEpochs(past *view.View, last view.Epoch) {
 	}
 }
 
+// listCombinable returns the sources whose sets are small enough together. Their own epochs
+// come from certified views, so only a pull can change that.
+func (e *evidence) listCombinable() []*source {
+	if e.combinable == nil {
+		overlay := keyspace.NewOverlay(reconcile.MaxCombinedNodeCount)
+		e.combinable = slices.DeleteFunc(slices.Clone(e.sources), func(s *source) bool { return !overlay.TryAdd(reconcile.ListCellKeys(s.covered)...) })
+	}
+	return e.combinable
+}
+
 // selectQuorum returns, for each key of gap, the epochs up to the gap's that minCount sources cover.
 func (e *evidence) selectQuorum(gap coverage.Gap, minCount int) coverage.Map {
 	var covered []coverage.Map
-	overlay := keyspace.NewOverlay(reconcile.MaxCombinedNodeCount)
-	for _, s := range e.sources {
-		if overlay.TryAdd(reconcile.ListCellKeys(s.covered)...) {
-			covered = append(covered, s.covered)
-		}
+	for _, s := range e.listCombinable() {
+		covered = append(covered, s.covered)
 	}
 	if len(covered) < minCount {
 		return nil
@@ -131,6 +145,9 @@ func (e *evidence) selectQuorum(gap coverage.Gap, minCount int) coverage.Map {
 //     is for servers that have all restarted, and so cover nothing. They lack an entry only if
 //     all its holders were rolled back, which also loses the record.
 func (c *Copier) computeCoverage(gap coverage.Gap) (added coverage.Map) {
+	if checked := c.evidence.checkedGaps[gap]; checked != nil && checked == c.Member.GetView() {
+		return nil
+	}
 	views := c.evidence.listViews(gap)
 	for _, past := range views {
 		c.evidence.addOwnEpochs(past.View, gap.Epoch)
@@ -149,10 +166,14 @@ func (c *Copier) computeCoverage(gap coverage.Gap) (added coverage.Map) {
 			added = added.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch})
 		}
 	}
-	if !reconcile.IsUsableResult(gap.Keys, reconcile.ListCellKeys(added)...) {
-		return nil
+	if len(added) > 0 && reconcile.IsUsableResult(gap.Keys, reconcile.ListCellKeys(added)...) {
+		return added
 	}
-	return added
+	if c.evidence.checkedGaps == nil {
+		c.evidence.checkedGaps = map[coverage.Gap]*view.View{}
+	}
+	c.evidence.checkedGaps[gap] = c.Member.GetView()
+	return nil
 }
 
 // selectFullyPulledKeys returns those of keys for which each replica of v is this disk, or is pulled up to epoch.

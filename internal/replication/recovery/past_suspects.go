@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -53,29 +54,34 @@ func (rv *Recoverer) notePastSuspects() {
 			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: keys})
 		}
 	}
-	rv.Member.InheritSuspects(suspects)
+	gaps := rv.Member.ListGaps()
 	for _, past := range rv.history.views {
-		rv.noteGapSuspects(past.View, past.lastEpoch, nil)
+		suspects = append(suspects, rv.listGapSuspects(gaps, past.View, past.lastEpoch, nil)...)
 	}
+	rv.Member.InheritSuspects(suspects)
+	rv.scheduleHoldCheck()
 }
 
 // noteGapSuspects adds the lost sources of the gaps that end in past, which was in force through
 // lastEpoch. A join may have displaced them before their removal. suspectBits is as in wire.History.
 func (rv *Recoverer) noteGapSuspects(past *view.View, lastEpoch view.Epoch, suspectBits []byte) {
+	if suspects := rv.listGapSuspects(rv.Member.ListGaps(), past, lastEpoch, suspectBits); len(suspects) > 0 {
+		rv.Member.InheritSuspects(suspects)
+		rv.scheduleHoldCheck()
+	}
+}
+
+func (rv *Recoverer) listGapSuspects(gaps []coverage.Gap, past *view.View, lastEpoch view.Epoch, suspectBits []byte) (suspects wire.SuspectList) {
 	var keys keyspace.Set
-	for _, gap := range rv.Member.ListGaps() {
+	for _, gap := range gaps {
 		if past.Epoch <= gap.Epoch && gap.Epoch <= lastEpoch {
 			keys = keys.Union(gap.Keys)
 		}
 	}
-	var suspects wire.SuspectList
 	for i := range past.Members {
 		if member := &past.Members[i]; !keys.IsEmpty() && (wire.GetBit(suspectBits, i) || rv.isLost(member)) {
 			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: past.GetKeys(member).Intersect(keys)})
 		}
 	}
-	if len(suspects) > 0 {
-		rv.Member.InheritSuspects(suspects)
-		rv.scheduleHoldCheck()
-	}
+	return suspects
 }
