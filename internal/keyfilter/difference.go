@@ -12,7 +12,7 @@ const (
 	MaxSketchedCount = 1 << 17
 	// entriesPerDifference is the sent entries that cost as much as one difference in a sketch.
 	entriesPerDifference = 5
-	// maxResentCount is the entries of a range up to which the server sends them all if the caller lacks a fifth.
+	// maxResentCount is the entries of a range up to which the server sends them all if the counts differ by a fifth.
 	// A larger range is split first, unless the caller has under 1/minSplitShare: what it lacks is often contiguous.
 	maxResentCount, minSplitShare = 1 << 14, 8
 	// minPreallocatedCount is the entries from which a reply is likely to fill its page.
@@ -106,7 +106,7 @@ func (s *Selection) visitNeeded(probe Probe, visit func(Entry) bool) (difference
 	switch differenceCount = max(own.Count-probe.Count, probe.Count-own.Count, 1); {
 	case own == probe.Part || own.Count == 0:
 		return 0
-	case probe.Count <= max(MaxUnsplitCount, own.Count/minSplitShare) || own.Count <= maxResentCount && own.Count-probe.Count > own.Count/entriesPerDifference:
+	case probe.Count <= max(MaxUnsplitCount, own.Count/minSplitShare) || own.Count <= maxResentCount && differenceCount > own.Count/entriesPerDifference:
 		s.scan(probe.Range, visit)
 		return 0
 	case probe.Sketch == nil || own.Count > 2*MaxSketchedCount:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -22,10 +21,22 @@ import (
 // ended. A writer counts the acknowledgements of one lease, and the second is for requests in flight.
 const intentLeaseCount = 2
 
-// Recovery names the keys that a restart or a short split may soon take from the server again.
+// Recovery tells which gaps may close without a pull.
 type Recovery interface {
+	// GetDeferredFilterKeys returns those that a restart or a short split may soon take from the server again.
 	GetDeferredFilterKeys() keyspace.Set
+	IsFetchingHistory() bool
 }
+
+// scope is how widely a round pulls.
+type scope uint8
+
+const (
+	// scopeFew pulls from as few servers as may suffice, and streams from none that has yet to copy itself.
+	scopeFew scope = iota
+	// scopeAll pulls everything from every present and former replica.
+	scopeAll
+)
 
 // Copier fills the gaps of one keyspace's filter.
 type Copier struct {
@@ -38,9 +49,8 @@ type Copier struct {
 	newestGapEpoch view.Epoch
 	dueKeys        keyspace.Set
 	// progressTime is when a gap last became due, or coverage last grew.
-	progressTime time.Duration
-	// runningCounts has the pulls from each server.
-	runningCounts     map[identity.Endpoint]int
+	progressTime      time.Duration
+	running           []*pull
 	isFetchingHistory bool
 	streams           streamLocks
 	// answerLoad is the requests of other servers in progress.
@@ -49,7 +59,7 @@ type Copier struct {
 
 // New returns the copier of local.
 func New(local *replica.Replica, recovery Recovery) *Copier {
-	c := &Copier{Replica: local, recovery: recovery, runningCounts: map[identity.Endpoint]int{}}
+	c := &Copier{Replica: local, recovery: recovery}
 	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
 	c.streams.timer = host.NewTimer(c.Router, func() { c.releaseLocks(nil) })
 	return c
@@ -110,23 +120,31 @@ func (c *Copier) startRound() {
 		return
 	}
 	var sources []replica.Neighbor
-	isEarly := c.Router.Uptime()-c.progressTime < 2*network.RenewInterval
+	scope := scopeAll
+	if c.Router.Uptime()-c.progressTime < 2*network.RenewInterval || slices.ContainsFunc(c.running, (*pull).isPromising) {
+		scope = scopeFew
+	}
 	for _, gap := range gaps {
 		if wait := c.getRestartWait(); wait > 0 && gap.Epoch >= c.Member.GetView().Epoch {
 			c.roundTimer.Schedule(wait)
 			continue
 		}
+		// In a wave of joins most servers miss a view, and are replicas in it of the keys that they had before.
+		if previous, _ := c.Member.GetPreviousView(); previous != nil && c.recovery.IsFetchingHistory() {
+			gap.Keys = gap.Keys.Subtract(c.Member.GetKeysIn(previous))
+			c.roundTimer.Schedule(2 * c.Router.GetHedgeDelay())
+		}
 		listed := c.listSources(gap)
-		if isEarly {
+		if scope == scopeFew {
 			listed = c.selectFewSources(gap, listed)
 		}
 		sources = mergeSources(sources, listed)
 	}
-	if len(c.evidence.sources) > 0 || len(sources) < quorum.FilterSourceQuorum { // else the present replicas may suffice
+	if len(c.evidence.sources) > 0 || len(sources)+len(c.running) < quorum.FilterSourceQuorum && !c.recovery.IsFetchingHistory() { // else the present replicas may suffice
 		c.fetchHistory()
 	}
 	for _, source := range sources {
-		c.PullFilter(source.Endpoint, source.Keys, func(error) {})
+		c.startPull(source.Endpoint, source.Keys, scope, func(error) {})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -92,6 +93,12 @@ func newRound(local *keyfilter.Selection, ranges []pendingRange) (r round) {
 type pull struct {
 	*Copier
 	server identity.Endpoint
+	// keys is those of the whole pull, and local.Keys those of its present pass.
+	keys  keyspace.Set
+	scope scope
+	// requestTime is the uptime of the request in flight, or 0.
+	requestTime time.Duration
+	startTime   time.Duration
 	// view fences the server.
 	view  *view.View
 	local keyfilter.Selection
@@ -129,12 +136,16 @@ const (
 
 // PullFilter merges the entries and deadlines that server has for keys, and counts it as a source if it is fenced and its disk is accepted.
 func (c *Copier) PullFilter(server identity.Endpoint, keys keyspace.Set, done func(error)) {
+	c.startPull(server, keys, scopeAll, done)
+}
+
+func (c *Copier) startPull(server identity.Endpoint, keys keyspace.Set, scope scope, done func(error)) {
 	v := c.Member.GetView()
 	if v == nil {
 		done(errors.New("this server has no view"))
 		return
 	}
-	p := &pull{Copier: c, server: server, view: v, done: done, pageSize: minPageSize, pulled: coverage.Map{}.Add(keys, coverage.Interval{Last: v.Epoch - 1})}
+	p := &pull{Copier: c, server: server, keys: keys, scope: scope, startTime: c.Router.Uptime(), view: v, done: done, pageSize: minPageSize, pulled: coverage.Map{}.Add(keys, coverage.Interval{Last: v.Epoch - 1})}
 	if floor, _ := c.Member.GetFilterFloor(); floor > v.Epoch && floor <= c.Member.GetKnownEpoch() && c.getRestartWait() <= 0 {
 		p.pulled = p.pulled.Add(keys.Intersect(c.Member.GetKeys()), coverage.Interval{Last: floor - 1})
 	}
@@ -142,7 +153,7 @@ func (c *Copier) PullFilter(server identity.Endpoint, keys keyspace.Set, done fu
 	if v.FindMember(server.ID) == nil { // its view may not list this server
 		p.credential = c.GetCredential(nil)
 	}
-	c.runningCounts[server]++
+	c.running = append(c.running, p)
 	p.startPass(c.Router.GetRetentionCutoff())
 }
 
@@ -154,12 +165,32 @@ func (p *pull) startPass(cutoff int64) {
 // startStream goes on with the keys that no other pull streams, and leaves the others for later.
 // It compares them again, since another stream may have ended meanwhile.
 func (p *pull) startStream() {
+	if p.scope == scopeFew && p.source != nil && p.local.Keys == p.keys && !p.dropUncopiedKeys() {
+		p.finish(nil)
+		return
+	}
 	lockedKeys := p.lockKeys(p, p.local.Keys)
 	if p.stage, p.local.Keys, p.remainingKeys = stageStream, lockedKeys, p.local.Keys.Subtract(lockedKeys); lockedKeys.IsEmpty() {
 		p.waitForLocks(p)
 	} else {
 		p.startPass(p.local.Cutoff)
 	}
+}
+
+// dropUncopiedKeys leaves the keys that the server has yet to copy to other sources, and reports whether any remain.
+func (p *pull) dropUncopiedKeys() bool {
+	if keys := p.selectOlderKeys(p.keys, p.source.Coverage); keys != p.keys {
+		if p.keys, p.local.Keys, p.pulled = keys, keys, p.pulled.Restrict(keys); p.evidence.countPulls(p.server.ID) == 0 {
+			p.roundTimer.Schedule(p.Router.GetHedgeDelay())
+		}
+	}
+	return !p.keys.IsEmpty()
+}
+
+// isPromising reports whether no further source is needed in place of this one. Overload makes a pull slow, and more pulls slower.
+func (p *pull) isPromising() bool {
+	now, timeout := p.Router.Uptime(), p.Router.Network.RequestTimeout
+	return p.scope == scopeFew && now-p.startTime < maxLockTimeoutCount*timeout && (p.requestTime == 0 || now-p.requestTime < timeout/2)
 }
 
 func (p *pull) compareRemainingKeys() {
@@ -179,9 +210,7 @@ func (p *pull) startRecentPasses() {
 }
 
 func (p *pull) finish(err error) {
-	if p.runningCounts[p.server]--; p.runningCounts[p.server] == 0 {
-		delete(p.runningCounts, p.server)
-	}
+	p.running = slices.DeleteFunc(p.running, func(other *pull) bool { return other == p })
 	if err != nil {
 		err = fmt.Errorf("pull the key filter: %w", err)
 		p.Logger.Debug("cannot copy from a source", "keyspace", p.Version, "source", p.server.ID, "error", err)
@@ -221,8 +250,9 @@ func (p *pull) send(r round) {
 		request.Context.View = nil // a server of another region never names its epoch
 	}
 	timeout, sendTime := p.Router.Network.RequestTimeout, p.Router.Uptime()
+	p.requestTime = sendTime
 	host.Call(p.Router, p.server, request, timeout<<p.retryCount, func(reply *wire.PullFilterReply, err error) {
-		if err != nil {
+		if p.requestTime = 0; err != nil {
 			p.handleFailure(r, err)
 			return
 		}

@@ -33,8 +33,25 @@ func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
 		sources[i].Keys = sources[i].Keys.Subtract(c.evidence.getCoveredKeys(sources[i].Endpoint.ID, gap.Epoch))
 	}
 	return slices.DeleteFunc(sources, func(source replica.Neighbor) bool {
-		return source.Keys.IsEmpty() || c.runningCounts[source.Endpoint] > 0
+		return source.Keys.IsEmpty() || slices.ContainsFunc(c.running, func(p *pull) bool { return p.server == source.Endpoint })
 	})
+}
+
+// selectOlderKeys returns the keys in which covered has the oldest epoch that this server lacks. A server
+// without it has yet to copy too, so its entries differ widely from those of every other source.
+func (c *Copier) selectOlderKeys(keys keyspace.Set, covered coverage.Map) keyspace.Set {
+	own := c.Member.NewFilterSource(keys, 0)
+	if own == nil {
+		return keys
+	}
+	for _, cell := range own.Coverage {
+		if oldest := cell.Epochs[0]; len(cell.Epochs) > 1 && oldest.First == 0 {
+			keys = keys.Subtract(cell.Keys.Subtract(covered.GetKeys(coverage.Interval{Last: oldest.Last + 1})))
+		} else if oldest.First > 0 {
+			keys = keys.Subtract(cell.Keys.Subtract(covered.GetKeys(coverage.Interval{})))
+		}
+	}
+	return keys
 }
 
 // mergeSources keeps the address that a server has in sources.
@@ -49,12 +66,17 @@ func mergeSources(sources, added []replica.Neighbor) []replica.Neighbor {
 	return sources
 }
 
-// selectFewSources returns enough of sources to fill gap if they cover it. It prefers those
-// that have not been pulled, and then the closest, which share the most keys with this server.
+// selectFewSources returns enough of sources to fill gap, with the running pulls, if they cover it.
+// It prefers those that have not been pulled, and then the closest, which share the most keys with this server.
 func (c *Copier) selectFewSources(gap coverage.Gap, sources []replica.Neighbor) []replica.Neighbor {
 	var counts sourceCounts
 	for _, pulled := range c.evidence.sources {
 		counts.add(c.evidence.getCoveredKeys(pulled.id, gap.Epoch).Intersect(gap.Keys))
+	}
+	for _, p := range c.running {
+		if p.isPromising() {
+			counts.add(p.keys.Intersect(gap.Keys))
+		}
 	}
 	self := c.Self.Position()
 	slices.SortFunc(sources, func(a, b replica.Neighbor) int {

@@ -333,7 +333,7 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 		}
 	}
 	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 && reply.Differences[0].Digest.Entries.Count >= minConfirmedCount {
-		s.addWitness()
+		s.addWitness(reply.Source)
 		// The session waits for its turn before it scans again.
 		if reply.Differences[0].Digest.Entries.Count-r.localCount > pageSize {
 			s.lastLoad = maxRoundLoad

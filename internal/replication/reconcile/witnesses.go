@@ -35,9 +35,16 @@ type witness struct {
 }
 
 // addWitness follows the first reply of a session that pulls many records.
-func (s *Session) addWitness() {
+func (s *Session) addWitness(source *wire.Source) {
 	s.useStreams()
 	added := &witness{endpoint: s.Server, keys: s.Local.Keys}
+	if source != nil { // a server that has yet to copy its keys would fail most pages
+		if copiedKeys := added.keys.Intersect(source.Coverage.GetKeys(s.Member.GetOldestEpochs())); copiedKeys.IsEmpty() {
+			added.failureCount = maxWaveCount
+		} else {
+			added.keys = copiedKeys
+		}
+	}
 	if s.needsCredential {
 		added.credential = s.credential
 	}

@@ -66,6 +66,11 @@ func (rv *Recoverer) addPastView(past *pastView) {
 	rv.Member.CoverPastView(past.View, past.lastEpoch)
 }
 
+// IsFetchingHistory reports whether a past view is about to arrive, which may close a gap without a copy.
+func (rv *Recoverer) IsFetchingHistory() bool {
+	return rv.history.isFetching || rv.history.retryCount == 1
+}
+
 // subtractDescribed returns the keys of gap whose view is unknown.
 func (s *history) subtractDescribed(gap coverage.Gap) keyspace.Set {
 	for _, past := range s.views {
