@@ -46,8 +46,13 @@ func (c *Copier) AnswerFilterPull(caller host.Caller, request *wire.PullFilter, 
 	filter := c.Records.GetFilter()
 	reply := &wire.PullFilterReply{Source: c.Member.NewFilterSource(request.Keys, request.Context.ViewEpoch)}
 	selection := keyfilter.Selection{Filter: filter, Keys: request.Keys, Cutoff: request.Cutoff, Salt: request.Salt}
-	c.Budget.OffloadRequest(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, func() {
+	finish := func() {
 		reply.Context, reply.FullUntil, reply.Pause = c.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), filter.GetFullUntil(), c.Budget.GetPause()
 		send(reply)
-	})
+	}
+	if len(request.Probes) == 0 {
+		finish()
+	} else {
+		c.Budget.OffloadRequest(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, finish)
+	}
 }

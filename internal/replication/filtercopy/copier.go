@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -49,8 +50,10 @@ type Copier struct {
 	newestGapEpoch view.Epoch
 	dueKeys        keyspace.Set
 	// progressTime is when a gap last became due, or coverage last grew.
-	progressTime      time.Duration
-	running           []*pull
+	progressTime time.Duration
+	running      []*pull
+	// probed has the servers that repeatPull is asking.
+	probed            map[identity.PeerID]bool
 	isFetchingHistory bool
 	streams           streamLocks
 	// answerLoad is the requests of other servers in progress.
@@ -59,7 +62,7 @@ type Copier struct {
 
 // New returns the copier of local.
 func New(local *replica.Replica, recovery Recovery) *Copier {
-	c := &Copier{Replica: local, recovery: recovery}
+	c := &Copier{Replica: local, recovery: recovery, probed: map[identity.PeerID]bool{}}
 	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
 	c.streams.timer = host.NewTimer(c.Router, func() { c.releaseLocks(nil) })
 	return c
@@ -144,7 +147,11 @@ func (c *Copier) startRound() {
 		c.fetchHistory()
 	}
 	for _, source := range sources {
-		c.startPull(source.Endpoint, source.Keys, scope, func(error) {})
+		if c.isPulled(source, gaps) {
+			c.repeatPull(source, scope)
+		} else {
+			c.startPull(source.Endpoint, source.Keys, scope, func(error) {})
+		}
 	}
 }
 

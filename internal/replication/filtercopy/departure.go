@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
 	"github.com/wayfern/wayfern/internal/replication/replica"
-	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -64,8 +63,10 @@ func (d *departure) startRound() {
 	}
 	asked := slices.DeleteFunc(slices.Clone(replicas), func(n replica.Neighbor) bool { return n.Keys.Subtract(d.coveredKeys[n.Endpoint.ID]).IsEmpty() })
 	host.ForEach(len(asked), len(asked), func(index int, finish func()) {
-		d.askReplica(v, asked[index], func(isSource bool) {
-			if !isSource {
+		d.askCoverage(v, asked[index], d.Router.Network.RequestTimeout/2, func(state *wire.Source, err error) {
+			if state != nil {
+				d.coveredKeys[asked[index].Endpoint.ID] = state.Coverage.GetKeys(d.epochs).Intersect(asked[index].Keys)
+			} else if err != nil {
 				replicas = slices.DeleteFunc(replicas, func(n replica.Neighbor) bool { return n.Endpoint == asked[index].Endpoint })
 			}
 			if d.done != nil && d.isComplete(replicas) {
@@ -88,18 +89,4 @@ func (d *departure) isComplete(replicas []replica.Neighbor) bool {
 		}
 	}
 	return keyspace.SelectAtLeast(quorum.FilterSourceQuorum, held).Subtract(keyspace.SelectAtLeast(quorum.FilterSourceQuorum, covered)).IsEmpty()
-}
-
-// askReplica sends a pull without probes, whose reply has only the coverage.
-func (d *departure) askReplica(v *view.View, asked replica.Neighbor, done func(isSource bool)) {
-	request := &wire.PullFilter{Context: d.Router.Directory.NewContext(d.Version, v, nil), Credential: d.Member.GetCredential(), Keys: asked.Keys, MaxEntryCount: 1}
-	host.Call(d.Router, asked.Endpoint, request, d.Router.Network.RequestTimeout/2, func(reply *wire.PullFilterReply, err error) {
-		if err == nil {
-			d.Router.Directory.Absorb(&reply.Context)
-		}
-		if err == nil && reply.Source != nil && checkCoverage(asked.Keys, reply.Source.Coverage) == nil {
-			d.coveredKeys[asked.Endpoint.ID] = reply.Source.Coverage.GetKeys(d.epochs).Intersect(asked.Keys)
-		}
-		done(err == nil)
-	})
 }

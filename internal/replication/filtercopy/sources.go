@@ -33,7 +33,7 @@ func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
 		sources[i].Keys = sources[i].Keys.Subtract(c.evidence.getCoveredKeys(sources[i].Endpoint.ID, gap.Epoch))
 	}
 	return slices.DeleteFunc(sources, func(source replica.Neighbor) bool {
-		return source.Keys.IsEmpty() || slices.ContainsFunc(c.running, func(p *pull) bool { return p.server == source.Endpoint })
+		return source.Keys.IsEmpty() || c.probed[source.Endpoint.ID] || slices.ContainsFunc(c.running, func(p *pull) bool { return p.server == source.Endpoint })
 	})
 }
 
