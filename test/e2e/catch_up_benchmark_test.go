@@ -33,6 +33,9 @@ var (
 	catchUpJoinerCount   = flag.Int("catch-up-joiners", 1, "servers that join at once in BenchmarkCatchUp; with several, none returns")
 )
 
+// filterPullDelay is the two leases for which a restarted server waits before it pulls the key filter, and the time to start.
+const filterPullDelay = 28 * time.Second
+
 var callMetricPattern = regexp.MustCompile(`(?m)^wayfern_(call\w*_total\{.*request="(?:Reconcile|PullFilter|Intent|Store)".*\}) (\S+)$`)
 
 // BenchmarkCatchUp has a server join 20 full ones with an empty disk, crash, and return with the disk
@@ -64,6 +67,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			}
 		}
 		runDevnet("up", "--ready-timeout=10m")
+		time.Sleep(filterPullDelay)
 
 		join := measureEvent(b, network, func() { runDevnet("add", fmt.Sprint("--servers=", *catchUpJoinerCount), "--ready-timeout=10m") })
 		servers := getServers(b, network)
@@ -121,6 +125,7 @@ func measureEvent(b *testing.B, network driver.Network, event func()) usage {
 	event()
 	duration := time.Since(startTime)
 	b.Logf("measured from %s for %v, with idle rates of %.3f CPU s/s and %.0f B/s", startTime.Format(time.TimeOnly), duration, idleRate.cpuSeconds, idleRate.byteCount)
+	time.Sleep(time.Until(startTime.Add(filterPullDelay)))
 	after, _ := waitUntilIdle(b, network)
 	seconds := time.Since(startTime).Seconds()
 	for _, metric := range slices.Sorted(maps.Keys(after.calls)) {
@@ -138,7 +143,7 @@ func measureEvent(b *testing.B, network driver.Network, event func()) usage {
 
 // waitUntilIdle returns the totals after the first interval with little work, and the usage per second in it.
 func waitUntilIdle(b *testing.B, network driver.Network) (total, rate usage) {
-	const interval, maxIdleCoreCount, maxIdleByteRate = 3 * time.Second, 0.15, 50_000
+	const interval, maxIdleCoresPerServer, maxIdleByteRate = 3 * time.Second, 0.0075, 50_000
 	servers := getServers(b, network).Running()
 	total = getUsage(b, servers)
 	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); {
@@ -146,7 +151,7 @@ func waitUntilIdle(b *testing.B, network driver.Network) (total, rate usage) {
 		time.Sleep(interval)
 		total = getUsage(b, servers)
 		rate = usage{cpuSeconds: (total.cpuSeconds - previous.cpuSeconds) / interval.Seconds(), byteCount: (total.byteCount - previous.byteCount) / interval.Seconds()}
-		if rate.cpuSeconds < maxIdleCoreCount && rate.byteCount < maxIdleByteRate {
+		if rate.cpuSeconds < maxIdleCoresPerServer*float64(len(servers)) && rate.byteCount < maxIdleByteRate {
 			return total, rate
 		}
 	}
