@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// requestFragmentSize leaves room for an identityProof in every request packet.
-	requestFragmentSize = 1000
+	// maxRequestOverhead bounds the bytes of a request fragment that are not payload, without a proof.
+	// The terms after the token are the fields of requestBody from timestamp on.
+	maxRequestOverhead  = shortRequestHeaderSize + tagSize + 1 + len(addressToken{}) + binary.MaxVarintLen32 + 4 + binary.MaxVarintLen64 + 3 + 3 + 4
+	requestFragmentSize = maxPacketSize - maxRequestOverhead
+	prekeyFragmentSize  = requestFragmentSize - (prekeyRequestHeaderSize - shortRequestHeaderSize)
+	proofSize           = len(identity.PeerID{}) + len(identity.Signature{})
 	// maxResponseOverhead bounds the bytes of a reply fragment that are not payload.
 	maxResponseOverhead = longResponseHeaderSize + tagSize + 1 + 2*binary.MaxVarintLen32 + 4
 	// maxRetrySize bounds a response that has neither a fragment nor an offer.

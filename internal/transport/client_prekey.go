@@ -21,7 +21,7 @@ const (
 	EphemeralKeyLifetime = time.Second
 	maxEphemeralUseCount = 64
 	// maxPrekeyRequestSize is what a timeout sends again in full.
-	maxPrekeyRequestSize = maxRepeatedFragmentCount * requestFragmentSize
+	maxPrekeyRequestSize = maxRepeatedFragmentCount * prekeyFragmentSize
 )
 
 // CanUsePrekey reports whether a call with these options goes into a prekey session,

@@ -104,11 +104,11 @@ func TestAddressFamilies(t *testing.T) {
 // The server never hears the client after its initiation and its first flight.
 func TestFirstContactTakesTwoRoundTrips(t *testing.T) {
 	for _, options := range callOptionSets {
-		for _, size := range []int{100, maxFlightLength * requestFragmentSize} {
+		for _, size := range []int{100, maxFlightLength*requestFragmentSize - proofSize} {
 			client, server := openPeer(t), openPeer(t)
 			client.conn.setFilter(func(packet []byte, send func()) {
 				// The poll after a timeout can overtake a flight that is still being written.
-				if header, _ := parseHeader(packet); packet[0] == longRequestType || int(header.counter) < max(1, size/requestFragmentSize) {
+				if header, _ := parseHeader(packet); packet[0] == longRequestType || int(header.counter) < countFragments(size, requestFragmentSize) {
 					send()
 				}
 			})
@@ -155,7 +155,7 @@ func TestOnlyLostFragmentsAreSentAgain(t *testing.T) {
 	client.setLongRoundTrip(server)
 	checkCall(t, client.Transport, server.endpoint, size, size, CallOptions{})
 	for _, peer := range []*testPeer{client, server} {
-		if sent := peer.GetStatistics().SentBytes; sent > size*3/2 {
+		if sent := peer.GetStatistics().SentBytes; int(sent) > size*3/2 {
 			t.Errorf("a peer sent %d bytes for a payload of %d with one loss", sent, size)
 		}
 	}
@@ -173,7 +173,7 @@ func TestOvertakenRetrySendsNoFragmentAgain(t *testing.T) {
 		time.AfterFunc(maxRetransmitTimeout/4, func() { replyToRequest(request) }) // twice the wait for a reordered fragment
 	})
 	checkCall(t, client.Transport, server.endpoint, size, 100, options)
-	if sent := client.GetStatistics().SentBytes; sent > size*3/2 {
+	if sent := client.GetStatistics().SentBytes; int(sent) > size*3/2 {
 		t.Errorf("the client sent %d bytes for a payload of %d without a loss", sent, size)
 	}
 }

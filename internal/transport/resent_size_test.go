@@ -16,5 +16,5 @@ func TestResentSizeCountsLostFragments(t *testing.T) {
 		}
 	})
 	checkCall(t, client.Transport, server.endpoint, size, 100, options)
-	waitUntil(t, "ResentSize equals the repeated bytes", func() bool { return resentSize.Load() == fragmentCount.Load()*requestFragmentSize-size })
+	waitUntil(t, "ResentSize equals the repeated bytes", func() bool { return int(resentSize.Load()) == int(fragmentCount.Load())*requestFragmentSize-size })
 }

@@ -186,12 +186,20 @@ func (s *server) getSession(id sessionID, now time.Time) *inboundSession {
 
 // openRequest returns nil if packet is not authentic or not well-formed.
 func openRequest(session *inboundSession, header *packetHeader, packet []byte, from netip.AddrPort) *inboundPacket {
-	request := &inboundPacket{key: callKey{session, header.call.getSequence()}, from: from, size: len(packet)}
-	if !openPacket(session.key.getAEAD(), header, packet, &request.requestBody) {
+	request := &inboundPacket{} // on the caller's stack, since this function is inlined
+	if !request.open(session, header, packet, from) {
 		return nil
 	}
-	request.expectedToken = session.computeToken(from)
 	return request
+}
+
+func (p *inboundPacket) open(session *inboundSession, header *packetHeader, packet []byte, from netip.AddrPort) (isValid bool) {
+	scratch := newFlight()
+	defer scratch.release()
+	if isValid = openPacket(session.key.getAEAD(), header, packet, &scratch.request); isValid {
+		*p = inboundPacket{scratch.request, callKey{session, header.call.getSequence()}, from, len(packet), session.computeToken(from)}
+	}
+	return isValid
 }
 
 // cacheCall inserts or refreshes call and schedules its expiry. It needs the lock.

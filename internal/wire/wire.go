@@ -110,7 +110,10 @@ type envelope struct{ message Message }
 
 func (e *envelope) Code(c *codec.Codec) {
 	c.FormatVersion("message", FormatVersion)
-	number := typeNumbers[reflect.TypeOf(e.message)]
+	number := 0
+	if e.message != nil {
+		number = typeNumbers[reflect.TypeOf(e.message)]
+	}
 	codec.Uint(c, &number)
 	if number >= len(messageTypes) || messageTypes[number] == nil {
 		c.Refuse("unknown message type %d", number)
