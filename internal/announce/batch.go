@@ -63,7 +63,10 @@ type writeOptions struct {
 	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
 	// isReplacement marks the announce of announceReplacements, which no other follows.
-	isReplacement   bool
+	isReplacement bool
+	// isBackground and onMostlySent are as in writer.Write.
+	isBackground    bool
+	onMostlySent    func()
 	timeout, spread time.Duration
 	// transferDeadline is as in writer.Write.
 	transferDeadline time.Duration
@@ -83,7 +86,7 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 	placements := make([]writer.Placement, len(b.items))
 	if c := p.getConverter(version); c != nil && len(b.items) > 0 && b.items[0].Conversion == nil {
 		b.items = slices.Clone(b.items) // other keyspaces share them
-		c.convertAndSave(b.items, options.timeout, func(err error) {
+		c.loadOrConvert(b.items, options, func(err error) {
 			if err != nil {
 				p.noteWriteEnd(version, placements, err)
 				p.Router.AfterFunc(0, func() { done(false) })
@@ -127,7 +130,7 @@ func (p *Provider) prepareWrite(version keyspace.Version, b batch, options write
 		done(&writer.Write{
 			Router: p.Router, Keyspace: version, Records: records, Leases: b.leases, Placements: placements, Sign: sign,
 			IsRenewal: options.isRenewal, SendsOnlyLeases: options.sendsOnlyLeases, IgnoresDigests: options.ignoresDigests, IsBestEffort: !p.isRequired(version),
-			Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, TransferDeadline: options.transferDeadline,
+			IsBackground: options.isBackground, OnMostlySent: options.onMostlySent, Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, TransferDeadline: options.transferDeadline,
 			IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			IsExpired: func() bool { return earliestExpiry <= p.getNow().UnixMilli() },
 		})
@@ -202,7 +205,7 @@ func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Resu
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		setLeases := func(written []*record.Lease) { leases[version] = record.NewLeaseIndex(written) }
 		setLeases(b.leases)
-		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
+		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, isBackground: options.isBackground, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
 	}
 	a.done = func() {
 		results := make([]Result, len(b.items))

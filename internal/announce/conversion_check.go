@@ -71,7 +71,7 @@ func (c *conversionCheck) correctItems(saved []store.Provided, done func()) {
 			p.Router.Offload(func() { err = p.Catalog.AddChecks(version, saved[len(saved)-1].Serial, corrected) }, func() {
 				if err == nil && len(corrected) > 0 {
 					p.Logger.Warn("bridges had returned wrong conversions; announcing those ids again", "keyspace", version, "id_count", len(corrected))
-					p.addFailedItems(corrected)
+					p.addFailedSerials(listSerials(corrected))
 				}
 				done()
 			})

@@ -131,6 +131,30 @@ func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration
 	})
 }
 
+// loadOrConvert is convertAndSave. For ids that may have been written before, it first takes the saved conversions.
+func (c *converter) loadOrConvert(items []store.Provided, options writeOptions, done func(error)) {
+	if !options.isRenewal {
+		c.convertAndSave(items, options.timeout, done)
+		return
+	}
+	var err error
+	c.provider.offloadCatalog(func() { err = c.provider.Catalog.LoadConversions(c.version, items) }, func() {
+		unconverted := slices.DeleteFunc(slices.Clone(items), func(item store.Provided) bool { return item.Conversion != nil })
+		if err != nil {
+			done(err)
+			return
+		}
+		c.convertAndSave(unconverted, options.timeout, func(err error) {
+			for i := range items {
+				if items[i].Conversion == nil {
+					items[i].Conversion, unconverted = unconverted[0].Conversion, unconverted[1:]
+				}
+			}
+			done(err)
+		})
+	})
+}
+
 // conversionSaveInterval bounds the conversions that a restart discards.
 const conversionSaveInterval = 3 * time.Second
 

@@ -87,6 +87,7 @@ func NewProvider(config Config) (*Provider, error) {
 	}
 	p := &Provider{Config: config, passes: map[*pass]bool{}, catalogStartTimes: map[*time.Duration]bool{}}
 	p.throttle = writer.NewThrottle(config.Router, p.getRateLimit)
+	saved.limitRows()
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.startSerial = saved.serial
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)

@@ -153,6 +153,7 @@ func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(),
 		return err
 	}, func(err error) {
 		if err == nil {
+			p.takeOverRetries(pending, b.items)
 			send(b, report)
 			return
 		}

@@ -20,11 +20,7 @@ type region struct {
 }
 
 func (r region) getSerials() []record.SerialRange {
-	serials := make([]uint64, len(r.items))
-	for i, item := range r.items {
-		serials[i] = item.Serial
-	}
-	return newSerialRanges(serials)
+	return newSerialRanges(listSerials(r.items))
 }
 
 // regionVisitor divides items that are no longer in the catalog's indexes by region, so that

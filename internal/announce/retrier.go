@@ -117,7 +117,7 @@ func (r *retrier) startRetry() {
 	}
 	host.ForEach(len(pageRows), writer.RegionConcurrency, func(index int, finish func()) {
 		row := pageRows[index]
-		(&sweep{provider: p, area: row.Area, timeout: p.getRetryTimeout()}).startPass(row.Keyspace, true, func() {
+		(&sweep{provider: p, area: row.Area, isBackground: isFirstAnnounce(row), timeout: p.getRetryTimeout()}).startPass(row.Keyspace, true, func() {
 			if !p.isRequired(row.Keyspace) {
 				p.cancelRetry(row)
 			}
@@ -161,7 +161,7 @@ func (r *retrier) sendSerialRows(rows []*backlog.Row, done func()) {
 		serialCount += min(row.Serials.Last-row.Serials.First, maxListedCount) + 1
 	}
 	if serialCount > maxListedCount || sum.Expiry != 0 {
-		(&sweep{provider: p, area: sum.Area, isRenewal: true, timeout: p.getRetryTimeout()}).start(done)
+		(&sweep{provider: p, area: sum.Area, isRenewal: true, isBackground: isFirstAnnounce(&sum), timeout: p.getRetryTimeout()}).start(done)
 		return
 	}
 	finish := func(err error) {
@@ -182,7 +182,7 @@ func (r *retrier) sendSerialRows(rows []*backlog.Row, done func()) {
 			finish(err)
 			return
 		}
-		options := writeOptions{isRenewal: len(list.items) > writer.MaxBlindRepeatCount, timeout: p.getRetryTimeout()}
+		options := writeOptions{isRenewal: len(list.items) > writer.MaxBlindRepeatCount, isBackground: true, timeout: p.getRetryTimeout()}
 		p.announceAndRetry(list.items, options, func(store.Provided, Result) {}, finish)
 	})
 }

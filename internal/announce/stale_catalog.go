@@ -16,8 +16,14 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// checkedReplicaCount is the replicas whose replies a catalogCheck needs in each region.
-const checkedReplicaCount = 2
+const (
+	// checkedReplicaCount is the replicas whose replies a catalogCheck needs in each region.
+	checkedReplicaCount = 2
+	// Most lost leases show in the first regions. So the wait between regions doubles
+	// after each stepsPerDoubling of them, up to maxDoublingCount times.
+	stepsPerDoubling = 4
+	maxDoublingCount = 4
+)
 
 // catalogCheck asks holders in each region for the provider's leases after a start. A lease that
 // the saved state does not account for shows that the catalog is a backup, or from the first
@@ -35,8 +41,9 @@ type catalogCheck struct {
 	// isScanned means that cursor has passed the whole catalog.
 	isScanned bool
 	// needsRescan means that the scan may have passed ids that were not yet converted.
-	needsRescan  bool
-	failureCount int
+	needsRescan bool
+	// stepCount is all steps so far, and failureCount the latest ones in a row that have failed.
+	stepCount, failureCount int
 }
 
 // checkEmptyStart precedes each addition. After a start with an empty catalog all ids get new serials, so a
@@ -91,10 +98,11 @@ func (c *catalogCheck) start() {
 
 func (c *catalogCheck) scheduleNext(hasProgressed bool) {
 	router := c.provider.Router
+	c.stepCount++
 	if c.failureCount++; hasProgressed {
 		c.failureCount = 0
 	}
-	c.provider.catalogCheckTimer.Schedule(host.Jitter(router, flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount)))
+	c.provider.catalogCheckTimer.Schedule(host.Jitter(router, flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount+min(c.stepCount/stepsPerDoubling, maxDoublingCount))))
 }
 
 // seekPosition passes the position of the first item from cursor onwards to done, or nil.

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce/backlog"
@@ -78,6 +79,16 @@ func (s *savedState) Code(c *codec.Codec) {
 	codec.Extension(c, timingExtension, &s.timing)
 	codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 	codec.Extension(c, baseCopiesExtension, &s.baseCopies)
+}
+
+// limitRows ends the rows of interrupted additions at the last saved serial, so that a retry can read their ids by serial.
+func (s *savedState) limitRows() {
+	s.rows = slices.DeleteFunc(s.rows, func(row *backlog.Row) bool {
+		if row.Keyspace == backlog.AllKeyspaces && row.Area != wholeCatalog {
+			row.Serials.Last = min(row.Serials.Last, s.serial-1)
+		}
+		return row.Serials.First > row.Serials.Last
+	})
 }
 
 // edit is the provider as work that changes the catalog, or signs, sees it.

@@ -21,7 +21,9 @@ type sweep struct {
 	// members, if not nil, is the items that count in the results.
 	members   serialSet
 	isRenewal bool
-	timeout   time.Duration
+	// isBackground is as in writer.Write.
+	isBackground bool
+	timeout      time.Duration
 	// confirmedExpiry is the earliest that the schedules had for an item at the start, or 0.
 	confirmedExpiry int64
 	// onProgress, if not nil, runs after each page.
@@ -86,7 +88,8 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	if s.area.Offsets != backlog.AllOffsets && p.getConverter(version) != nil { // those ids have their conversions
 		g.indexLimit = p.lastSerial
 	}
-	pages := flow.NewPipeline(maxPageSize + 1)
+	// A page keeps its slot until it waits only for slow servers, and its memory until it ends.
+	slots, pages := flow.NewPipeline(maxPageSize+1), flow.NewPipeline(2*maxPageSize+1)
 	finish := func() { pages.Close(func() { p.Router.AfterFunc(0, done) }) }
 	var loadPage func(cursor uint64)
 	loadPage = func(cursor uint64) {
@@ -107,19 +110,23 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 				return
 			}
 			offsets.Last = loaded.last
-			pages.Add(max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1), func(finishPage func()) {
+			load := max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1)
+			options := writeOptions{isRenewal: isRenewal, isBackground: s.isBackground, timeout: s.timeout}
+			slots.Add(load, func(releaseSlot func()) { options.onMostlySent = releaseSlot })
+			pages.Add(load, func(finishPage func()) {
 				var placements []writer.Placement
-				placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
+				placements = p.write(version, loaded.batch, options, func(bool) {
 					replaced := p.backlog.Subtract(states, g.newArea(offsets), number)
 					s.addFailure(p.newUnconfirmedRow(version, loaded.items, func(index int) bool { return !placements[index].IsConfirmed }), replaced)
 					s.count(version, loaded.items, placements)
+					options.onMostlySent()
 					finishPage()
 				})
 			})
 			if loaded.last == g.lastOffset {
 				finish()
 			} else {
-				pages.AwaitRoom(func() { loadPage(loaded.last + 1) })
+				slots.AwaitRoom(func() { pages.AwaitRoom(func() { loadPage(loaded.last + 1) }) })
 			}
 		}
 		g.seek(cursor, func(offset uint64, exists bool, err error) {

@@ -1,6 +1,8 @@
 package announce
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -47,12 +49,34 @@ func (p *Provider) addFailedSerials(serials []uint64) {
 	}
 }
 
-func (p *Provider) addFailedItems(items []store.Provided) {
+// isFirstAnnounce reports whether no stored record depends on row. A change of addresses has the whole catalog, and no expiry.
+func isFirstAnnounce(row *backlog.Row) bool {
+	return row.Expiry == 0 && row.FillDeadline == 0 && row.Area != wholeCatalog
+}
+
+// takeOverRetries moves the ids of items that await the retry of their first announce to sending, the row of a new call.
+// An application repeats the call that a restart has interrupted, and the retry would send the same records beside it.
+func (p *Provider) takeOverRetries(sending *backlog.Row, items []store.Provided) {
+	var ranges []record.SerialRange
+	for _, row := range slices.Collect(p.backlog.Select(backlog.Failed, wholeCatalog)) {
+		if row.Keyspace != backlog.AllKeyspaces || !isFirstAnnounce(row) {
+			continue
+		}
+		if ranges == nil {
+			ranges = newSerialRanges(listSerials(items))
+		}
+		if first := p.backlog.SubtractSerials(row, ranges); first != 0 {
+			sending.Serials.First = min(sending.Serials.First, first)
+		}
+	}
+}
+
+func listSerials(items []store.Provided) []uint64 {
 	serials := make([]uint64, len(items))
 	for i, item := range items {
 		serials[i] = item.Serial
 	}
-	p.addFailedSerials(serials)
+	return serials
 }
 
 // addCatalogToBacklog does not wait for the backoff of earlier failures.

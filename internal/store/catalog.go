@@ -65,6 +65,8 @@ type Catalog interface {
 	// AddConversions takes items in any order, with every Conversion set. It skips those
 	// that were removed meanwhile, and those that have a conversion.
 	AddConversions(version keyspace.Version, items []Provided) error
+	// LoadConversions sets the Conversion of those of items that have one for version.
+	LoadConversions(version keyspace.Version, items []Provided) error
 	// ListUnchecked returns, by ascending serial and with their conversions, up to maxCount
 	// converted items after the last serial that AddChecks was given for version. It stops
 	// at the first unconverted item.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 )
 
 const (
@@ -164,6 +165,31 @@ func (t *Table) Subtract(states State, area Area, number Number) (taken *Table) 
 	})
 	t.rows = append(t.rows, remainders...)
 	return taken
+}
+
+// SubtractSerials takes ranges, which ascend and are disjoint, from row. It returns the lowest serial that it has taken, or 0.
+func (t *Table) SubtractSerials(row *Row, ranges []record.SerialRange) (firstTaken uint64) {
+	keep := func(first, last uint64) {
+		part := *row
+		part.Serials, part.Count = record.SerialRange{First: first, Last: last}, int(min(uint64(row.Count), last-first+1))
+		t.rows = append(t.rows, &part)
+	}
+	next, hasRest := row.Serials.First, true
+	for _, r := range ranges {
+		if r.Last < next || r.First > row.Serials.Last {
+			continue
+		}
+		if r.First > next {
+			keep(next, r.First-1)
+		}
+		firstTaken, next, hasRest = cmp.Or(firstTaken, max(r.First, next)), r.Last+1, r.Last < row.Serials.Last
+	}
+	if firstTaken != 0 {
+		if t.Delete(row); hasRest {
+			keep(next, row.Serials.Last)
+		}
+	}
+	return firstTaken
 }
 
 // ClearExpiries follows a page that has extended the stored ids of area to the expiry in their schedule. It applies to

@@ -126,3 +126,17 @@ func TestSendingRowIsSavedAsFailed(t *testing.T) {
 func FuzzSnapshot(f *testing.F) {
 	codectest.FuzzRoundTrip(f, &Snapshot{{Area: newArea(2, 1, 1<<60, 5, 9), State: Unfilled, Count: 3, Expiry: 1 << 40, LastExpiry: 1 << 41, FillDeadline: NoDeadlineYet}})
 }
+
+func TestSubtractSerialsLeavesTheOtherIDs(t *testing.T) {
+	var table Table
+	table.Add(Row{Area: NewSerialArea(10, 29), State: Failed, Count: 20})
+	row := table.ListDue()[0]
+	if first := table.SubtractSerials(row, []record.SerialRange{{First: 1, Last: 9}, {First: 30, Last: 31}}); first != 0 {
+		t.Errorf("ranges beside the row took the serial %d, expected none", first)
+	}
+	first := table.SubtractSerials(row, []record.SerialRange{{First: 5, Last: 11}, {First: 20, Last: 20}})
+	expected := []Area{NewSerialArea(12, 19), NewSerialArea(21, 29)}
+	if areas, count := listAreas(&table, Failed), table.Sum(Failed, NewKeyspaceArea(1)).Count; first != 10 || !slices.Equal(areas, expected) || count != 17 {
+		t.Errorf("%v remain with %d ids after the serial %d was taken, expected %v, 17 and 10", areas, count, first, expected)
+	}
+}

@@ -54,6 +54,9 @@ type regionAttempt struct {
 	// attempt or earlier ones. They are not asked again.
 	settled map[identity.PeerID]bool
 	done    func()
+	// onHalfFinished runs after each receipt from the one with which half of the servers have acknowledged.
+	onHalfFinished    func()
+	acknowledgedCount int
 
 	// refusalCounts has the servers that count for a record's cell but refused the record.
 	refusalCounts map[int]int
@@ -66,6 +69,10 @@ type regionAttempt struct {
 	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
 	hasDifference  bool
+	// hasHolder means that some server has shown a record.
+	hasHolder bool
+	// isLingering means that the attempt is in the write's lingering.
+	isLingering bool
 	// maxStoredCount is the most records that one server can have of its differing cells.
 	maxStoredCount int
 	// isLong means that the records for some server have waited for its reply to earlier ones.
@@ -178,6 +185,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 			a.finishServer()
 			return
 		}
+		a.hasHolder = a.hasHolder || len(digests) > 0
 		var equal, different []*cell
 		for _, c := range share {
 			// Without a view there is nothing to compare, and the leases were the point.
@@ -261,6 +269,10 @@ func (a *regionAttempt) scheduleEnd() {
 	elapsed := a.router.Uptime() - a.startTime
 	switch {
 	case a.isStopped || a.unconfirmedCount > 0 || a.startedCount < a.serverCount:
+	case (a.isLong || a.unsentCount > 0) && a.write.hasQueuedRegions:
+		if a.quorumDuration = cmp.Or(a.quorumDuration, elapsed); !a.isLingering {
+			a.isLingering, a.write.lingering = true, append(a.write.lingering, a)
+		}
 	case a.isLong || a.unsentCount > 0:
 		// The other replicas may have larger shares, and go on while they make
 		// progress. Repair brings the slowest the rest.

@@ -173,6 +173,7 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
 	r.getUnadmittedCount, r.onGrant = func() int { return t.getUnadmittedCount(r) }, t.applyGrant
+	r.isSurplus = func() bool { return !slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed }) }
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()
@@ -222,5 +223,9 @@ func (t *transfer) finish() {
 	} else {
 		a.addReceipt(t.cells, wire.Receipt{})
 	}
-	a.finishServer()
+	if a.finishServer(); e.received != nil && e.receipt.IsAcknowledged && a.canPush {
+		if a.acknowledgedCount++; 2*a.acknowledgedCount >= a.serverCount {
+			a.onHalfFinished()
+		}
+	}
 }

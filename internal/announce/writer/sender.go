@@ -67,6 +67,8 @@ type outboundRequest struct {
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
+	// isSurplus, if not nil, reports whether no quorum needs the request any more. It then ranks last at a busy server.
+	isSurplus func() bool
 	// onGrant runs when the server has admitted the entries of getUnadmittedCount.
 	onGrant func()
 	// onResult does not run once the sender has stopped.
@@ -111,6 +113,9 @@ func (s *sender) send(r *outboundRequest) {
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
 	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds())}
+	if r.isSurplus != nil && r.isSurplus() {
+		request.AgeMilliseconds = 0
+	}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
 		switch s.unsentCount--; {
@@ -207,11 +212,15 @@ func (s *sender) finish(r *outboundRequest, reply wire.Message, err error) {
 	if _, isRefusal := errors.AsType[*wire.Failure](err); (isRefusal || errors.Is(err, errPolicyUnchecked) && !s.isStopped) && s.onRefusal != nil {
 		s.onRefusal(err)
 	}
+	if isFailure(err, wire.FailureBusy) && r.onBusy == nil { // a transfer counts its own
+		s.throttle.busy.addReply(true, s.router.Uptime())
+	}
 	switch {
 	case s.isStopped:
 	case isFailure(err, wire.FailureBusy):
 		r.busyCount++
-		s.retryLater(r, host.Jitter(s.router, getRetryDelay(s.router, r.busyCount)), err)
+		maxDelay := max(s.router.Network.RenewInterval, s.router.Network.ProbeInterval)
+		s.retryLater(r, host.Jitter(s.router, flow.GetBackoff(s.router.GetHedgeDelay(), maxDelay, r.busyCount)), err)
 	default:
 		if err == nil {
 			s.progressTime = s.router.Uptime()

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -35,6 +36,8 @@ const (
 	MaxStoreSize = 56_000
 	// fullServerMemory is how long short transfers ask for room after a server had none.
 	fullServerMemory = time.Minute
+	// filteredSampleCount is the samples in a row that must be late on a link that has shown itself fast.
+	filteredSampleCount = 3
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
 	rateCheckInterval = time.Second
 )
@@ -47,6 +50,9 @@ type Throttle struct {
 	loss     lossMeter
 	capacity capacityMeter
 	busy     busyMeter
+	retries  retryPacer
+	// latenesses has those of the latest samples.
+	latenesses [filteredSampleCount]int
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -71,7 +77,7 @@ type Throttle struct {
 
 // NewThrottle takes a function that returns the rate limit in bytes per second, or 0 for none.
 func NewThrottle(router *routing.Router, getMaxRate func() int) *Throttle {
-	t := &Throttle{router: router, meter: queueMeter{router: router}, getMaxRate: getMaxRate, score: maxScore}
+	t := &Throttle{router: router, meter: queueMeter{router: router}, retries: retryPacer{router: router}, getMaxRate: getMaxRate, score: maxScore}
 	t.setLimit(initialWindow)
 	return t
 }
@@ -193,6 +199,11 @@ func (t *Throttle) takeProbedSize(size int) (probedSize int) {
 func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, holdMilliseconds uint32, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
 	lateness := t.meter.measureLateness(server, t.getLinkRoundTrip(sendTime, holdMilliseconds), t.getWindowShare() == minStoreSize)
+	// A queue on the link delays every packet, and a busy core only some.
+	copy(t.latenesses[1:], t.latenesses[:])
+	if t.latenesses[0] = lateness; t.capacity.getSize() >= contendedStoreSize {
+		lateness = slices.Min(t.latenesses[:])
+	}
 	if size > 0 {
 		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {

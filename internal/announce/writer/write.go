@@ -3,6 +3,7 @@
 package writer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -78,6 +79,8 @@ type Write struct {
 	HasFullKey map[int]bool
 	// IsBestEffort allows retries only until the peer has reached the network, and lets the write yield to required ones.
 	IsBestEffort bool
+	// IsBackground marks the retry of records that were never stored, for which no caller and no expiry waits.
+	IsBackground bool
 	// IsEnabled ends the write as soon as it returns false.
 	IsEnabled func() bool
 	// IsExpired ends the retries, which servers would not acknowledge. A running transfer goes
@@ -88,6 +91,8 @@ type Write struct {
 	Throttle *Throttle
 	// OnServer, if not nil, runs before each attempt's first request to a server.
 	OnServer func(identity.Endpoint)
+	// OnMostlySent, if not nil, may run before the write ends, once only the slower half of each region's servers is left.
+	OnMostlySent func()
 	// OnRemainingClaims, if not nil, gets those of each reply to withdrawals. They are not verified.
 	OnRemainingClaims func([]wire.RemainingClaim)
 	// Spread is the time over which a region's first requests are sent.
@@ -96,6 +101,9 @@ type Write struct {
 	// Placements has one result per record, and is updated until the write ends.
 	Placements          []Placement
 	startTime, deadline time.Duration
+	// hasQueuedRegions means that some region has yet to start. Until then, the attempts in lingering go on after their quorums.
+	hasQueuedRegions bool
+	lingering        []*regionAttempt
 	// HasPushed means that some server was sent a record.
 	HasPushed bool
 	// withdrawals has those that addWithdrawals has applied.
@@ -130,7 +138,7 @@ func (w *Write) Start(done func()) {
 		indexes = newIndexes(len(w.Records))
 		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
 	}, func() {
-		w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
+		w.Router.AfterFunc(0, func() { w.sweep(indexes, nil, done) })
 	})
 }
 
@@ -142,20 +150,26 @@ func newIndexes(count int) []int {
 	return indexes
 }
 
-// sweep writes the records at indexes, which ascend by position. previous is
-// their last attempt, or the zero value.
+// sweep writes the records at indexes, which ascend by position. previous is their last attempt, or nil for those of Start.
+// A region makes room for the next once half of its servers have finished, so a slow server delays only its own copies.
 func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
-	regions := flow.NewPipeline(RegionConcurrency)
-	var startRegion func()
-	startRegion = func() {
-		if len(indexes) == 0 || w.shouldYield() {
-			regions.Close(done)
-			return
+	slots, regions, isFirst := flow.NewPipeline(RegionConcurrency), flow.NewPipeline(math.MaxInt), previous == nil
+	if isFirst {
+		previous, w.hasQueuedRegions = &regionAttempt{}, true
+	}
+	finish := func() {
+		if isFirst {
+			w.endLingering()
+			slots.Close(w.OnMostlySent)
 		}
+		regions.Close(done)
+	}
+	var startNext func()
+	startRegion := func() {
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
 			if !w.IsEnabled() {
-				regions.Close(done)
+				finish()
 				return
 			}
 			prefix := GetSharedPrefix(first, v, closest)
@@ -165,17 +179,46 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 			}
 			region := indexes[:count]
 			indexes = indexes[count:]
-			regions.Add(1, func(finish func()) { w.writeRegion(region, v, closest, previous, finish) })
-			regions.AwaitRoom(startRegion)
+			regions.Add(1, func(finishRegion func()) {
+				slots.Add(1, func(releaseSlot func()) {
+					w.writeRegion(region, v, closest, previous, releaseSlot, func() {
+						releaseSlot()
+						finishRegion()
+					})
+				})
+			})
+			if len(indexes) == 0 {
+				finish()
+			} else {
+				slots.AwaitRoom(startNext)
+			}
 		})
 	}
-	startRegion()
+	startNext = func() {
+		switch {
+		case len(indexes) == 0 || w.shouldYield():
+			finish()
+		case isFirst && w.IsBackground:
+			w.Throttle.retries.waitForTurn(w.deadline, startRegion, finish)
+		default:
+			startRegion()
+		}
+	}
+	startNext()
+}
+
+func (w *Write) endLingering() {
+	lingering := w.lingering
+	w.hasQueuedRegions, w.lingering = false, nil
+	for _, a := range lingering {
+		a.scheduleEnd()
+	}
 }
 
 // shouldYield reports whether the write leaves its remaining regions to the provider's next lap, which
 // is paced. It omits whole regions, since repair would complete a partial write at a higher cost.
 func (w *Write) shouldYield() bool {
-	return w.IsBestEffort && !w.IsRenewal && len(w.Records) > MaxUrgentCount && w.Throttle.busy.isOverloaded(w.Router.Uptime())
+	return w.IsBestEffort && (w.IsBackground || !w.IsRenewal && len(w.Records) > MaxUrgentCount) && w.Throttle.busy.isOverloaded(w.Router.Uptime())
 }
 
 // resolve finds the servers of position. A write to the base keyspace checks the
@@ -227,8 +270,8 @@ func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 }
 
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
-// done runs in a later callback.
-func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
+// onHalfFinished is as in regionAttempt. done runs in a later callback.
+func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, onHalfFinished, done func()) {
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
@@ -236,8 +279,10 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 		a.progressTime = w.deadline - w.Timeout
 	}
 	a.onWithdrawals, a.onRemainingClaims = w.addWithdrawals, w.OnRemainingClaims
+	a.onHalfFinished = onHalfFinished
 	a.onRefusal = func(err error) { w.Refusal = err }
-	if (w.IsRenewal || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount {
+	isKnownEmpty := previous.hasDifference && !previous.canPush && !previous.hasHolder && !w.IgnoresDigests
+	if (w.IsRenewal || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount && !isKnownEmpty {
 		a.leases, a.canPush = w.Leases, !w.IsRenewal || previous.hasDifference
 	}
 	if w.IgnoresDigests && a.canPush { // no request has room for the leases
@@ -287,6 +332,13 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 		w.SuspectsError = a.newSuspectsError()
 	}
 	retry := func() { w.sweep(remaining, a, done) }
+	if hasConfirmed := len(remaining) < len(a.indexes); hasConfirmed || a.canPush || !a.hasDifference {
+		w.Throttle.retries.recordAttempt(hasConfirmed)
+	}
+	retryInTurn := retry
+	if w.IsBackground || len(w.Records) > MaxUrgentCount {
+		retryInTurn = func() { w.Throttle.retries.waitForTurn(w.deadline, retry, done) }
+	}
 	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged
 	// While two keyspaces are required, the coordinators step back if the later one is too small.
 	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
@@ -301,10 +353,10 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	case w.Router.Uptime() >= w.deadline || w.IsExpired():
 		done()
 	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
-		retry()
+		retryInTurn()
 	case isTooSmall && !awaitsStepBack || w.IsBestEffort && w.Router.IsConnected():
 		done()
 	default:
-		w.Router.AfterFunc(getRetryDelay(w.Router, a.number-1), retry)
+		w.Router.AfterFunc(getRetryDelay(w.Router, a.number-1), retryInTurn)
 	}
 }

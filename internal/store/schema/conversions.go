@@ -111,6 +111,19 @@ func setConversions(reader kv.Reader, batch *kv.Batch, version keyspace.Version,
 	appendSorted(batch, added)
 }
 
+// LoadConversions implements store.Catalog.
+func (c *Catalog) LoadConversions(version keyspace.Version, items []store.Provided) error {
+	return c.database.View(func(reader kv.Reader) {
+		for i := range items {
+			key, _ := findConversionKey(reader, version, items[i].Serial)
+			row := convertedRow{Conversion: &record.Conversion{}}
+			if data, exists := reader.Get(key); exists && decodeRow(reader, key, data, &row) {
+				items[i].Conversion = row.Conversion
+			}
+		}
+	})
+}
+
 // ListUnchecked implements store.Catalog.
 func (c *Catalog) ListUnchecked(version keyspace.Version, maxCount int) (items []store.Provided, err error) {
 	err = c.database.View(func(reader kv.Reader) {
