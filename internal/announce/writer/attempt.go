@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce/confirm"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -111,7 +112,27 @@ func (a *regionAttempt) divide(serverCount int) {
 			c.partialDigest.Add(r.Position, r.Entry.Claim.Serial)
 		}
 	}
-	a.unconfirmedCount = len(cells)
+	if a.unconfirmedCount = len(cells); a.leases != nil {
+		a.addFinishedRecords(finder, cells)
+	}
+}
+
+// addFinishedRecords adds the write's other records between those of the attempt to the digests of cells. Servers
+// count them too, and after a change of the view they share cells with unconfirmed ones, which would all be sent again.
+func (a *regionAttempt) addFinishedRecords(finder *view.CellFinder, cells []*cell) {
+	w, remaining := a.write, a.indexes
+	first, _ := slices.BinarySearchFunc(w.order, a.position, func(index int, position keyspace.Position) int { return w.Records[index].Position.Compare(position) })
+	for _, index := range w.order[first:] {
+		r := &w.Records[index]
+		if index == remaining[0] {
+			if remaining = remaining[1:]; len(remaining) == 0 {
+				return
+			}
+		} else if number := finder.Find(&r.Position); number < len(cells) && !w.HasFullKey[index] {
+			cells[number].digest.Add(r.Position, r.Entry.Claim.Serial)
+			cells[number].partialDigest.Add(r.Position, r.Entry.Claim.Serial)
+		}
+	}
 }
 
 // start spaces the first requests to servers evenly over spread.

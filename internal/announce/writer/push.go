@@ -173,7 +173,6 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
 	r.getUnadmittedCount, r.onGrant = func() int { return t.getUnadmittedCount(r) }, t.applyGrant
-	r.isSurplus = func() bool { return !slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed }) }
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()

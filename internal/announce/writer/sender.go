@@ -67,8 +67,6 @@ type outboundRequest struct {
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
-	// isSurplus, if not nil, reports whether no quorum needs the request any more. It then ranks last at a busy server.
-	isSurplus func() bool
 	// onGrant runs when the server has admitted the entries of getUnadmittedCount.
 	onGrant func()
 	// onResult does not run once the sender has stopped.
@@ -113,9 +111,6 @@ func (s *sender) send(r *outboundRequest) {
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
 	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds())}
-	if r.isSurplus != nil && r.isSurplus() {
-		request.AgeMilliseconds = 0
-	}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
 		switch s.unsentCount--; {

@@ -101,6 +101,8 @@ type Write struct {
 	// Placements has one result per record, and is updated until the write ends.
 	Placements          []Placement
 	startTime, deadline time.Duration
+	// order is the indexes of Records by ascending position.
+	order []int
 	// hasQueuedRegions means that some region has yet to start. Until then, the attempts in lingering go on after their quorums.
 	hasQueuedRegions bool
 	lingering        []*regionAttempt
@@ -133,12 +135,11 @@ func (w *Write) GetRemainingTime() time.Duration { return max(w.deadline-w.Route
 func (w *Write) Start(done func()) {
 	w.startTime, w.withdrawals = w.Router.Uptime(), map[record.LeaseID]bool{}
 	w.deadline = w.startTime + w.Spread + w.Timeout
-	var indexes []int
 	RunForRecords(w.Router, len(w.Records), func() {
-		indexes = newIndexes(len(w.Records))
-		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
+		w.order = newIndexes(len(w.Records))
+		slices.SortFunc(w.order, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
 	}, func() {
-		w.Router.AfterFunc(0, func() { w.sweep(indexes, nil, done) })
+		w.Router.AfterFunc(0, func() { w.sweep(w.order, nil, done) })
 	})
 }
 

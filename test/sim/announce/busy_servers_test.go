@@ -55,7 +55,7 @@ func TestRequiredWriteDoesNotYieldToAnOverload(t *testing.T) {
 
 // countRequests returns the Stores and the probes of an announce of idCount ids.
 func countRequests(n *simtest.Network, idCount int) (storeCount, probeCount int) {
-	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch request := message.(type) {
 		case *wire.Store:
 			storeCount++
