@@ -68,7 +68,7 @@ func (p *Peer) ProvideStream(ctx context.Context, ids iter.Seq2[cid.Cid, error],
 
 // ReplaceProvided makes the peer provide exactly ids. It is ProvideStream, after
 // which it withdraws every other id and returns their number. It withdraws nothing
-// after an error, and treats an empty sequence as one. It keeps the record of the
+// after an error, and treats an empty sequence as one. It keeps the ids of every [Group], and the record of the
 // peer's own id, which has its addresses. Concurrent calls run one after the other.
 func (p *Peer) ReplaceProvided(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, int, error) {
 	progress, withdrawnCount, err := p.node.ReplaceProvided(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress), nil)
@@ -78,19 +78,7 @@ func (p *Peer) ReplaceProvided(ctx context.Context, ids iter.Seq2[cid.Cid, error
 // ListProvided yields the ids that the peer provides, in no meaningful order. The
 // peer keeps only multihashes, so each is a CIDv1 with the raw codec. An error ends the sequence.
 func (p *Peer) ListProvided(ctx context.Context) iter.Seq2[cid.Cid, error] {
-	return func(yield func(cid.Cid, error) bool) {
-		for part, err := range p.node.ListProvided(ctx) {
-			if err != nil {
-				yield(cid.Undef, err)
-				return
-			}
-			for _, multihash := range part {
-				if !yield(cid.NewCidV1(cid.Raw, multihash), nil) {
-					return
-				}
-			}
-		}
-	}
+	return flattenParts(p.node.ListProvided(ctx), newRawCID)
 }
 
 func streamMultihashes(ids iter.Seq2[cid.Cid, error]) iter.Seq2[[]byte, error] {

@@ -85,27 +85,30 @@ type Peer struct{ node *node.Node }
 
 // Start starts a peer, which joins the network in the background.
 func Start(c Config) (*Peer, error) {
+	nodeConfig, err := c.load()
+	if err != nil {
+		return nil, err
+	}
+	n, err := node.Start(nodeConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &Peer{n}, nil
+}
+
+func (c *Config) load() (node.Config, error) {
 	if c.NetworkFile == "" {
 		if c.DataDirectory == "" {
-			return nil, errors.New("wayfern: Config has neither NetworkFile nor DataDirectory")
+			return node.Config{}, errors.New("wayfern: Config has neither NetworkFile nor DataDirectory")
 		}
 		c.NetworkFile = filepath.Join(c.DataDirectory, config.NetworkFileName)
 	}
 	network, err := config.LoadNetwork(c.NetworkFile)
 	if err != nil {
-		return nil, err
+		return node.Config{}, err
 	}
 	key, err := c.loadKey()
-	if err != nil {
-		return nil, err
-	}
-	n, err := node.Start(node.Config{
-		Network: network, Settings: c.newSettings(), Key: key, DataDirectory: c.DataDirectory, Software: software.NewSoftware(), Logger: c.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &Peer{n}, nil
+	return node.Config{Network: network, Settings: c.newSettings(), Key: key, DataDirectory: c.DataDirectory, Software: software.NewSoftware(), Logger: c.Logger}, err
 }
 
 func (c *Config) newSettings() config.Peer {

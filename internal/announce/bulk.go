@@ -14,6 +14,9 @@ import (
 // to the catalog first, and Flush sweeps them by key prefix. Its owner makes one
 // call at a time, apart from Close.
 type Bulk struct {
+	// Editor selects the group of the ids. It may be replaced before the first Add.
+	Editor store.Editor
+
 	provider   *Provider
 	timeout    time.Duration
 	onProgress func(Progress)
@@ -47,7 +50,7 @@ func (s *segment) add(serial uint64) {
 // NewBulk returns an empty Bulk. timeout is as in Provide, for each region.
 // onProgress runs as a callback of the host.
 func (p *Provider) NewBulk(timeout time.Duration, onProgress func(Progress)) *Bulk {
-	return &Bulk{provider: p, timeout: getTimeout(timeout), onProgress: onProgress, seen: serialSet{}}
+	return &Bulk{Editor: p.Catalog, provider: p, timeout: getTimeout(timeout), onProgress: onProgress, seen: serialSet{}}
 }
 
 // Add makes up to MaxCallSize multihashes durable in the catalog. From then on
@@ -63,7 +66,7 @@ func (b *Bulk) Add(multihashes [][]byte, done func(error)) {
 		if err := checkCallSize(len(multihashes)); err != nil {
 			return err
 		}
-		serials, firstNewSerial, err := p.addItems(e, multihashes)
+		serials, firstNewSerial, err := p.addItemsWith(b.Editor, e, multihashes)
 		if err != nil {
 			return fmt.Errorf("add to the catalog: %w", err)
 		}

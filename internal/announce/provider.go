@@ -186,7 +186,12 @@ func checkCallSize(count int) error {
 
 // WithdrawAtExpiry is Withdraw that only leaves multihashes out of later leases, so that their records lapse.
 func (p *Provider) WithdrawAtExpiry(multihashes [][]byte, done func(int, error)) {
-	p.runAfterWaitingCalls(multihashes, func() { p.removeItems(multihashes, done) })
+	p.WithdrawAtExpiryWith(p.Catalog, multihashes, done)
+}
+
+// WithdrawAtExpiryWith is WithdrawAtExpiry from the groups of editor.
+func (p *Provider) WithdrawAtExpiryWith(editor store.Editor, multihashes [][]byte, done func(int, error)) {
+	p.runAfterWaitingCalls(multihashes, func() { p.removeItems(editor, multihashes, done) })
 }
 
 // runAfterWaitingCalls runs withdraw once every queued Provide of one of multihashes has started its edit.
@@ -198,12 +203,12 @@ func (p *Provider) runAfterWaitingCalls(multihashes [][]byte, withdraw func()) {
 	}
 }
 
-func (p *Provider) removeItems(multihashes [][]byte, done func(int, error)) {
+func (p *Provider) removeItems(editor store.Editor, multihashes [][]byte, done func(int, error)) {
 	removedCount, finalExpiry := 0, int64(0)
 	p.editCatalog(func(e *edit) (err error) {
 		if err = checkCallSize(len(multihashes)); err == nil {
 			finalExpiry = e.getFinalExpiry()
-			removedCount, err = p.Catalog.Withdraw(multihashes, finalExpiry)
+			removedCount, err = editor.Withdraw(multihashes, finalExpiry)
 		}
 		return err
 	}, func(err error) {

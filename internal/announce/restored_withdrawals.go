@@ -78,12 +78,16 @@ func (p *Provider) replaceWithdrawnItems(items []store.Provided) {
 				requested = append(requested, multihashes[i])
 			}
 		}
+		var groupNames [][]string
+		if err == nil {
+			groupNames, err = p.Catalog.GetGroupNames(requested)
+		}
 		// The write's leases outlast the withdrawal at any holder that has missed it, so it is sent again.
 		if err == nil && len(removed) > 0 {
 			removedCount, err = p.Catalog.RemoveAndWithdraw(removed, 0)
 		}
 		if err == nil && len(requested) > 0 {
-			newSerials, _, err = p.addItems(e, requested)
+			newSerials, err = p.addItemsToGroups(e, requested, groupNames)
 		}
 		return err
 	}, func(err error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 // counters are the next serial and the last lease sequence. They restart from the
@@ -166,10 +167,14 @@ func (p *Provider) saveState() {
 
 // addItems returns the serial of each multihash, and the first that is new.
 func (p *Provider) addItems(e *edit, multihashes [][]byte) (serials []uint64, firstNewSerial uint64, err error) {
+	return p.addItemsWith(p.Catalog, e, multihashes)
+}
+
+func (p *Provider) addItemsWith(editor store.Editor, e *edit, multihashes [][]byte) (serials []uint64, firstNewSerial uint64, err error) {
 	e.reserveSerials(len(multihashes))
 	firstNewSerial = e.serial
 	e.serial += uint64(len(multihashes)) // a failed write may prove durable
-	if serials, err = p.Catalog.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {
+	if serials, err = editor.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {
 		e.serial = firstNewSerial
 		for _, serial := range serials {
 			if e.serial = max(e.serial, serial+1); serial < firstNewSerial {

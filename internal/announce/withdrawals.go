@@ -26,12 +26,17 @@ const (
 // many were in the catalog, once the removal is durable. It takes effect after every earlier
 // Provide of one of multihashes, even if that call is still in the queue.
 func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
+	p.WithdrawWith(p.Catalog, multihashes, done)
+}
+
+// WithdrawWith is Withdraw from the groups of editor.
+func (p *Provider) WithdrawWith(editor store.Editor, multihashes [][]byte, done func(int, error)) {
 	p.runAfterWaitingCalls(multihashes, func() {
 		removedCount, nextSerial := 0, uint64(0)
 		p.editCatalog(func(e *edit) (err error) {
 			if err = checkCallSize(len(multihashes)); err == nil {
 				nextSerial = e.serial
-				removedCount, err = p.Catalog.RemoveAndWithdraw(multihashes, nextSerial)
+				removedCount, err = editor.RemoveAndWithdraw(multihashes, nextSerial)
 			}
 			return err
 		}, func(err error) {

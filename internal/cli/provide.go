@@ -57,37 +57,42 @@ func (s *provideSummary) format() string {
 // provideCommand is the flags of the provide command.
 type provideCommand struct {
 	input                                           cidInput
+	group                                           groupFlag
 	timeout                                         time.Duration
 	isJSON, hasProgress, isReplacement, isConfirmed bool
 }
 
-func newProvideCommand() *cobra.Command {
+func newProvideCommand(program Program) *cobra.Command {
 	p := &provideCommand{timeout: announce.DefaultTimeout}
 	command := NewAPICommand("provide (CID... | --from-file FILE)", "Announce that the peer provides content ids", p.input.validateArguments, p.run)
 	p.input.addFlag(command)
 	AddTimeoutFlag(command, &p.timeout, "how long to try to confirm each batch of records")
 	AddJSONFlag(command, &p.isJSON)
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
-	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless a list is empty or has an error")
+	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id that no group has, unless a list is empty or has an error")
+	command.Flags().Var(&p.group, "group", "add the ids to a group, such as that of a pin; --replace then applies to this group alone")
 	command.Flags().BoolVarP(&p.isConfirmed, "yes", "y", false, fmt.Sprintf("let --replace withdraw more than %d%% of the ids, or more than %d, for a list from a pipe", maxUnconfirmedPercent, maxUnconfirmedCount))
-	command.AddCommand(newProvideStatusCommand(), newProvideListCommand(), newProvideVerifyCommand())
+	command.AddCommand(newProvideStatusCommand(), newProvideListCommand(), newProvideVerifyCommand(), newProvideGroupsCommand(), newProvideBackupCommand(), newProvideRestoreCommand(program))
 	return command
 }
 
 func newProvideListCommand() *cobra.Command {
-	return NewAPICommand("list", "Print the ids that the peer provides, one per line", cobra.NoArgs,
+	var group groupFlag
+	command := NewAPICommand("list", "Print the ids that the peer provides, one per line", cobra.NoArgs,
 		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
 			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 			defer cancel()
-			return client.ListProvided(ctx, command.OutOrStdout())
+			return group.scopeClient(client).ListProvided(ctx, command.OutOrStdout())
 		})
+	command.Flags().Var(&group, "group", "print only the ids of this group")
+	return command
 }
 
 func (p *provideCommand) run(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 	if !command.Flags().Changed("progress") {
 		p.hasProgress = len(p.input.paths) > 0 && isTerminal(command.ErrOrStderr())
 	}
-	summary, sendErr := p.send(command, client, arguments)
+	summary, sendErr := p.send(command, p.group.scopeClient(client), arguments)
 	if sendErr != nil && summary.Stored == 0 && getExitCode(sendErr) != ExitUnavailable {
 		return sendErr
 	}

@@ -44,7 +44,7 @@ func NewRootCommand(program Program) *cobra.Command {
 	}
 	root.AddCommand(
 		newInitCommand(), newServeCommand(program), newConfigCommand(), newAcceptCopyCommand(),
-		newProvideCommand(), newUnprovideCommand(), newFindCommand(), newStatusCommand(),
+		newProvideCommand(program), newUnprovideCommand(), newFindCommand(), newStatusCommand(),
 		newMembershipCommand(), newNetworkCommand(), newCertificateCommand(), devnet.NewCommand(),
 	)
 	root.AddCommand(program.Commands...)

@@ -20,11 +20,26 @@ type unprovideSummary struct {
 func newUnprovideCommand() *cobra.Command {
 	var input cidInput
 	var isJSON, isAtExpiry bool
-	command := NewAPICommand("unprovide (CID... | --from-file FILE)", "Withdraw records, so that lookups stop returning them", input.validateArguments,
+	var group groupFlag
+	isWholeGroup := func(arguments []string) bool { return group != "" && len(arguments)+len(input.paths) == 0 }
+	validateArguments := func(command *cobra.Command, arguments []string) error {
+		if isWholeGroup(arguments) {
+			return nil
+		}
+		return input.validateArguments(command, arguments)
+	}
+	command := NewAPICommand("unprovide (CID... | --from-file FILE | --group NAME)", "Withdraw records, so that lookups stop returning them", validateArguments,
 		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 			var summary unprovideSummary
 			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 			defer cancel()
+			if client = group.scopeClient(client); isWholeGroup(arguments) {
+				withdrawal, err := client.WithdrawGroup(ctx, isAtExpiry)
+				if err != nil {
+					return err
+				}
+				return printGroupWithdrawal(command, withdrawal, isJSON)
+			}
 			withdraw := client.Withdraw
 			if isAtExpiry {
 				withdraw = client.WithdrawAtExpiry
@@ -38,15 +53,20 @@ func newUnprovideCommand() *cobra.Command {
 				return err
 			}
 			summary.NotProvided = max(input.distinctCount-summary.Withdrawn, 0)
+			label := "not provided"
+			if group != "" {
+				label = "in other groups or none"
+			}
 			if summary.Invalid = input.invalidCount; isJSON {
 				err = PrintJSON(command, summary)
 			} else {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "withdrawn %d, not provided %d, invalid %d\n", summary.Withdrawn, summary.NotProvided, summary.Invalid)
+				_, err = fmt.Fprintf(command.OutOrStdout(), "withdrawn %d, %s %d, invalid %d\n", summary.Withdrawn, label, summary.NotProvided, summary.Invalid)
 			}
 			return cmp.Or(err, input.getInvalidError())
 		})
 	input.addFlag(command)
 	command.Flags().BoolVar(&isAtExpiry, "at-expiry", false, "only stop renewing the records, which stay findable until they expire")
+	command.Flags().Var(&group, "group", "take the ids, or without any all its ids, out of this group, and withdraw those that no other group has")
 	AddJSONFlag(command, &isJSON)
 	return command
 }

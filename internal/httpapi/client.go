@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,6 +36,8 @@ type Client struct {
 	Token   string
 	baseURL string
 	target  *url.URL
+	// groupQuery is "" except in a client of InGroup.
+	groupQuery string
 }
 
 // NewClient returns a client for a URL such as "http://127.0.0.1:4180". The
@@ -82,12 +85,12 @@ func (c *Client) Provide(ctx context.Context, cids []string, timeout time.Durati
 
 // Withdraw stops providing any number of CIDs, which hides their records, and returns how many were provided.
 func (c *Client) Withdraw(ctx context.Context, cids []string) (withdrawnCount int, err error) {
-	return c.withdraw(ctx, withdrawPath, cids)
+	return c.withdraw(ctx, c.selectPath(withdrawPath, groupWithdrawPath, ""), cids)
 }
 
 // WithdrawAtExpiry is Withdraw that leaves the records findable until they expire.
 func (c *Client) WithdrawAtExpiry(ctx context.Context, cids []string) (withdrawnCount int, err error) {
-	return c.withdraw(ctx, withdrawPath+"?at_expiry=true", cids)
+	return c.withdraw(ctx, c.selectPath(withdrawPath, groupWithdrawPath, "?at_expiry=true"), cids)
 }
 
 func (c *Client) withdraw(ctx context.Context, path string, cids []string) (withdrawnCount int, err error) {
@@ -136,10 +139,16 @@ func formatTimeout(timeout time.Duration) string {
 
 // call sends body with POST, or uses GET if body is nil.
 func call[R any](ctx context.Context, c *Client, path string, body any) (result R, err error) {
+	return callWithMethod[R](ctx, c, "", path, body)
+}
+
+// callWithMethod is call, with another method unless that is "".
+func callWithMethod[R any](ctx context.Context, c *Client, method, path string, body any) (result R, err error) {
 	request, err := c.newRequest(ctx, path, body)
 	if err != nil {
 		return result, err
 	}
+	request.Method = cmp.Or(method, request.Method)
 	response, err := c.send(request)
 	if err != nil {
 		return result, err
@@ -158,7 +167,7 @@ func call[R any](ctx context.Context, c *Client, path string, body any) (result 
 // send returns only a response with status 200.
 func (c *Client) send(request *http.Request) (*http.Response, error) {
 	token, path := c.Token, request.URL.Path
-	if token == "" && (request.Method != http.MethodGet || path == providedPath || isProfilePath(path)) {
+	if token == "" && (request.Method != http.MethodGet || isOpenEnded(path)) {
 		token = c.fetchLocalToken(request.Context())
 	}
 	if token != "" {

@@ -52,5 +52,5 @@ func (a *api) trackForDrain(next http.Handler) http.Handler {
 }
 
 func isOpenEnded(path string) bool {
-	return slices.Contains([]string{provideListPath, providedPath, findListPath, verifyPath}, path) || isProfilePath(path)
+	return slices.Contains([]string{provideListPath, providedPath, findListPath, verifyPath, groupPath, groupsPath, backupPath}, path) || isProfilePath(path)
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,7 +13,6 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
@@ -74,7 +74,8 @@ func (a *api) getAddressWarning() string {
 func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	controller := http.NewResponseController(w)
 	timeout, err := parseTimeout(r, announce.DefaultTimeout)
-	if err == nil {
+	target, targetErr := a.getProvidedSet(r)
+	if err = cmp.Or(err, targetErr); err == nil {
 		err = errors.Join(controller.EnableFullDuplex(), controller.SetReadDeadline(time.Time{}))
 	}
 	if err != nil {
@@ -91,19 +92,15 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		// These fail only if the caller has disconnected, which cancels the request.
 		_, _, writeTime = json.NewEncoder(w).Encode(line), controller.Flush(), time.Now()
 	}
-	var lineErrors []string
-	invalidCount, withdrawnCount, isReplacement := 0, 0, r.Method == http.MethodPut
+	var badLines listErrors
+	withdrawnCount, isReplacement := 0, r.Method == http.MethodPut
 	multihashes := func(yield func([]byte, error) bool) {
-		for id, err := range contentid.ReadList(r.Body) {
-			if errors.Is(err, contentid.ErrInvalid) {
-				if invalidCount++; len(lineErrors) < maxLineErrorCount {
-					lineErrors = append(lineErrors, err.Error())
-				}
-			} else if !yield(id.Hash(), err) {
+		for id, err := range badLines.readList(r.Body) {
+			if !yield(id.Hash(), err) {
 				return
 			}
 		}
-		if isReplacement && invalidCount > 0 {
+		if isReplacement && badLines.Invalid > 0 {
 			yield(nil, errors.New(InvalidLinesMessage))
 		}
 	}
@@ -120,13 +117,13 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" {
 			w.WriteHeader(http.StatusContinue)
 		}
-		progress, withdrawnCount, err = a.peer.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, a.provideOrder.noteWithdrawal)
+		progress, withdrawnCount, err = target.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, a.provideOrder.noteWithdrawal)
 	} else {
-		progress, err = a.peer.ProvideStream(r.Context(), multihashes, timeout, onProgress)
+		progress, err = target.ProvideStream(r.Context(), multihashes, timeout, onProgress)
 	}
 	line := newProvideProgress(progress)
 	line.Withdrawn, line.Warning = withdrawnCount, a.getAddressWarning()
-	if line.IsFinal, line.Invalid, line.LineErrors = true, invalidCount, lineErrors; err != nil {
+	if line.IsFinal, line.Invalid, line.LineErrors = true, badLines.Invalid, badLines.LineErrors; err != nil {
 		line.Error = err.Error()
 	}
 	for _, multihash := range progress.UnconfirmedSample {
@@ -152,7 +149,7 @@ func (c *Client) ReplaceProvided(ctx context.Context, list io.Reader, timeout ti
 }
 
 func (c *Client) sendList(ctx context.Context, method, path string, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (last ProvideProgress, err error) {
-	request, err := c.newRequest(ctx, path+formatTimeout(timeout), nil)
+	request, err := c.newRequest(ctx, c.selectPath(path, groupPath, formatTimeout(timeout)), nil)
 	if err != nil {
 		return last, err
 	}

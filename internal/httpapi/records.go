@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -80,6 +81,9 @@ func (a *api) provide(r *http.Request) (any, error) {
 		return nil, err
 	}
 	cids, multihashes, err := decodeCIDs(r)
+	if err == nil {
+		_, err = a.getProvidedSet(r)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,22 +113,37 @@ func newHolderCounts(result announce.Result) map[keyspace.Version]int {
 	return counts
 }
 
-func (a *api) withdraw(r *http.Request) (any, error) {
-	withdraw := a.peer.Withdraw
+// selectWithdrawal returns the method of target that the query of r asks for.
+func (a *api) selectWithdrawal(r *http.Request, target providedSet) (func(context.Context, [][]byte) (int, error), error) {
+	withdraw := target.Withdraw
 	// A misspelled value must not hide records that were meant to stay.
 	switch values := r.URL.Query()["at_expiry"]; {
 	case slices.Equal(values, []string{"true"}):
-		withdraw = a.peer.WithdrawAtExpiry
+		withdraw = target.WithdrawAtExpiry
 	case values != nil && !slices.Equal(values, []string{"false"}):
 		return nil, newError(http.StatusBadRequest, "at_expiry is %q, expected true or false", strings.Join(values, ","))
+	}
+	return func(ctx context.Context, multihashes [][]byte) (int, error) {
+		a.provideOrder.noteWithdrawal(multihashes)
+		// A call that is first admitted during the withdrawal may precede it in the catalog.
+		defer a.provideOrder.noteWithdrawal(multihashes)
+		return withdraw(ctx, multihashes)
+	}, nil
+}
+
+func (a *api) withdraw(r *http.Request) (any, error) {
+	target, err := a.getProvidedSet(r)
+	if err != nil {
+		return nil, err
+	}
+	withdraw, err := a.selectWithdrawal(r, target)
+	if err != nil {
+		return nil, err
 	}
 	_, multihashes, err := decodeCIDs(r)
 	if err != nil {
 		return nil, err
 	}
-	a.provideOrder.noteWithdrawal(multihashes)
-	// A call that is first admitted during Withdraw may precede it in the catalog.
-	defer a.provideOrder.noteWithdrawal(multihashes)
 	withdrawnCount, err := withdraw(r.Context(), multihashes)
 	return withdrawResponse{Withdrawn: withdrawnCount}, err
 }

@@ -31,7 +31,7 @@ type route struct {
 
 // getRoutes returns every route outside /routing/v1.
 func (a *api) getRoutes() []route {
-	routes := slices.Concat(a.getStatusRoutes(), []route{
+	routes := slices.Concat(a.getStatusRoutes(), a.getGroupRoutes(), []route{
 		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
 		{"POST " + findListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.findList))},
 		{"POST " + verifyPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.verify))},
@@ -39,6 +39,7 @@ func (a *api) getRoutes() []route {
 		{"POST " + provideListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"GET " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listProvided))},
 		{"PUT " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
+		{"GET " + backupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.writeBackup))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
 		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},
 		{"POST " + blockersPath, accessAdmin, jsonHandler(a.listBlockers)},
@@ -81,7 +82,7 @@ func (a *api) requirePeer(next http.Handler) http.Handler {
 func newUnknownPathHandler(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var allowed []string
-		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut} {
+		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodDelete} {
 			if _, pattern := mux.Handler(&http.Request{Method: method, Host: r.Host, URL: r.URL}); pattern != "/" {
 				allowed = append(allowed, method)
 			}

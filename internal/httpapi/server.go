@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"iter"
 	"log/slog"
 	"net"
@@ -56,6 +57,9 @@ type Peer interface {
 	ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
 	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
+	GetGroup(name string) (node.Group, error)
+	ListGroups(ctx context.Context) iter.Seq2[[]store.GroupSize, error]
+	WriteBackup(ctx context.Context, output io.Writer) (int, error)
 	GetAddressWithdrawalCount() uint64
 	HasContentAddress() bool
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]

@@ -8,6 +8,7 @@ import (
 // inputBuffer has the multihashes that a call has received and not yet given to the
 // provider, in order. A withdrawal replaces its multihashes with nil.
 type inputBuffer struct {
+	groupName   string
 	mutex       sync.Mutex
 	multihashes [][]byte
 }
@@ -48,25 +49,29 @@ func (s *inputBuffers) register(buffer *inputBuffer) (unregister func()) {
 	return func() { s.buffers.Delete(buffer) }
 }
 
-// visitAll passes the elements of each buffer to visit, which may change them.
-func (s *inputBuffers) visitAll(visit func(multihashes [][]byte)) {
+// visitAll passes the elements of each buffer of group to visit, which may change them.
+func (s *inputBuffers) visitAll(group Group, visit func(multihashes [][]byte)) {
 	for key := range s.buffers.Range {
 		buffer := key.(*inputBuffer)
+		if !group.includes(buffer) {
+			continue
+		}
 		buffer.mutex.Lock()
 		visit(buffer.multihashes)
 		buffer.mutex.Unlock()
 	}
 }
 
+// listAll omits the buffers of named groups.
 func (s *inputBuffers) listAll() (all [][]byte) {
-	s.visitAll(func(multihashes [][]byte) { all = append(all, omitDiscarded(multihashes)...) })
+	s.visitAll(Group{}, func(multihashes [][]byte) { all = append(all, omitDiscarded(multihashes)...) })
 	return all
 }
 
-// discard removes withdrawn from all buffers. It returns the distinct ones that some buffer had, and the others.
-func (s *inputBuffers) discard(withdrawn [][]byte) (discarded, others [][]byte) {
+// discard removes withdrawn from the buffers of group. It returns the distinct ones that some buffer had, and the others.
+func (s *inputBuffers) discard(group Group, withdrawn [][]byte) (discarded, others [][]byte) {
 	var isDiscarded map[string]bool
-	s.visitAll(func(multihashes [][]byte) {
+	s.visitAll(group, func(multihashes [][]byte) {
 		if isDiscarded == nil {
 			isDiscarded = make(map[string]bool, len(withdrawn))
 			for _, multihash := range withdrawn {

@@ -50,7 +50,9 @@ type Config struct {
 type Node struct {
 	process
 	// peer is used only on the loop.
-	peer     *peer.Peer
+	peer *peer.Peer
+	// catalog is that of peer. Only the loop adds and removes its ids.
+	catalog  store.Catalog
 	versions keyspace.Versions
 	metrics  *peerMetrics
 
@@ -112,6 +114,7 @@ func (n *Node) start(c Config) (err error) {
 	if c.Hooks.WrapStores != nil {
 		c.Hooks.WrapStores(&peerConfig)
 	}
+	n.catalog = peerConfig.Catalog
 	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(n.host, peerConfig) })
 	if err != nil {
 		return err

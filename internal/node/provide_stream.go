@@ -28,13 +28,17 @@ const (
 // An error or an invalid multihash ends the input. The earlier ones are announced,
 // and then the error is returned. Accepted ids stay provided after any error.
 func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error) {
+	return n.provideStream(ctx, Group{node: n}, multihashes, timeout, onProgress)
+}
+
+func (n *Node) provideStream(ctx context.Context, group Group, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error) {
 	if err := checkTimeout(timeout); err != nil {
 		return announce.Progress{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	items, updates := make(chan struct{}, announce.MaxCallSize), make(chan announce.Progress, 1)
-	buffer := &inputBuffer{}
+	buffer := &inputBuffer{groupName: group.name}
 	defer n.inputs.register(buffer)()
 	var workers sync.WaitGroup
 	var progress announce.Progress
@@ -112,6 +116,9 @@ func (n *Node) announceStream(ctx context.Context, buffer *inputBuffer, items <-
 		return progress, err
 	}
 	defer n.loop.Post(bulk.Close)
+	if buffer.groupName != "" {
+		bulk.Editor = n.catalog.GetGroup(buffer.groupName)
+	}
 	for hasAdded, isOpen := false, true; isOpen; {
 		var batch []struct{}
 		if batch, isOpen = contentid.ReceiveBatch(ctx, items, announce.MaxCallSize, streamDelay); len(batch) > 0 {

@@ -34,18 +34,22 @@ func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 	}
 }
 
-// ReplaceProvided is ProvideStream, after which it withdraws every other id but the
+// ReplaceProvided is ProvideStream, after which it withdraws every other id but those of named groups and the
 // peer's own, whose record has its addresses. It withdraws nothing after an error, and
 // needs 8 bytes of memory for each id. It first waits for any other ReplaceProvided.
 // onWithdraw, which may be nil, gets the ids of each withdrawal before and after it.
 func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (progress announce.Progress, withdrawnCount int, err error) {
+	return n.replaceProvided(ctx, Group{node: n}, multihashes, timeout, onProgress, onWithdraw)
+}
+
+func (n *Node) replaceProvided(ctx context.Context, group Group, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (progress announce.Progress, withdrawnCount int, err error) {
 	if err := n.lockReplacement(ctx, onProgress); err != nil {
 		return progress, 0, err
 	}
 	defer func() { <-n.replacement }()
 	var kept []uint64
 	seed := maphash.MakeSeed()
-	progress, err = n.ProvideStream(ctx, func(yield func([]byte, error) bool) {
+	progress, err = group.ProvideStream(ctx, func(yield func([]byte, error) bool) {
 		multihashes(func(multihash []byte, err error) bool {
 			kept = append(kept, maphash.Bytes(seed, multihash))
 			return yield(multihash, err)
@@ -59,11 +63,15 @@ func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 	}
 	kept = append(kept, maphash.Bytes(seed, n.endpoint.ID.Multihash()))
 	slices.Sort(kept)
-	for part, err := range n.listProvidedAndWaiting(ctx) {
+	parts := group.ListProvided(ctx)
+	if group.name == "" {
+		parts = n.listProvidedAndWaiting(ctx)
+	}
+	for part, err := range parts {
 		if err != nil {
 			return progress, withdrawnCount, err
 		}
-		count, err := n.withdrawObserved(ctx, onWithdraw, slices.DeleteFunc(part, func(multihash []byte) bool {
+		count, err := group.withdrawObserved(ctx, onWithdraw, slices.DeleteFunc(part, func(multihash []byte) bool {
 			_, isKept := slices.BinarySearch(kept, maphash.Bytes(seed, multihash))
 			return isKept
 		}))
@@ -124,10 +132,10 @@ func (n *Node) listProvidedAndWaiting(ctx context.Context) iter.Seq2[[][]byte, e
 	}
 }
 
-func (n *Node) withdrawObserved(ctx context.Context, onWithdraw func([][]byte), multihashes [][]byte) (int, error) {
+func (g Group) withdrawObserved(ctx context.Context, onWithdraw func([][]byte), multihashes [][]byte) (int, error) {
 	if onWithdraw != nil && len(multihashes) > 0 {
 		onWithdraw(multihashes)
 		defer onWithdraw(multihashes)
 	}
-	return n.Withdraw(ctx, multihashes)
+	return g.Withdraw(ctx, multihashes)
 }

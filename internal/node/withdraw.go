@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 const (
@@ -17,39 +17,39 @@ const (
 	withdrawalPollInterval = 5 * time.Millisecond
 )
 
-// withdrawalMode is peer.Peer.Withdraw or peer.Peer.WithdrawAtExpiry.
-type withdrawalMode func(p *peer.Peer, multihashes [][]byte, done func(int, error))
+// withdrawalMode is announce.Provider.WithdrawWith or WithdrawAtExpiryWith.
+type withdrawalMode func(p *announce.Provider, editor store.Editor, multihashes [][]byte, done func(int, error))
 
 // Withdraw removes any number of multihashes from the catalog, and from what running calls have
 // received for it. It returns how many were in either. The peer then has their holders hide the records.
 func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
-	return n.withdraw(ctx, (*peer.Peer).Withdraw, multihashes)
+	return n.getAllGroups().Withdraw(ctx, multihashes)
 }
 
 // WithdrawAtExpiry is Withdraw that leaves the records findable until their last signed expiry.
 func (n *Node) WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
-	return n.withdraw(ctx, (*peer.Peer).WithdrawAtExpiry, multihashes)
+	return n.getAllGroups().WithdrawAtExpiry(ctx, multihashes)
 }
 
-func (n *Node) withdraw(ctx context.Context, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
+func (n *Node) withdraw(ctx context.Context, group Group, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
 	if err := cmp.Or(validateMultihashes(multihashes), ctx.Err()); err != nil {
 		return 0, err
 	}
 	if self := n.endpoint.ID.Multihash(); slices.ContainsFunc(multihashes, func(multihash []byte) bool { return bytes.Equal(multihash, self) }) {
 		defer n.addressWithdrawalCount.Add(1)
 	}
-	discarded, others := n.inputs.discard(multihashes)
-	if _, err := n.withdrawFromCatalog(ctx, mode, discarded); err != nil {
+	discarded, others := n.inputs.discard(group, multihashes)
+	if _, err := n.withdrawFromCatalog(ctx, group, mode, discarded); err != nil {
 		return 0, err
 	}
-	withdrawnCount, err = n.withdrawFromCatalog(ctx, mode, others)
+	withdrawnCount, err = n.withdrawFromCatalog(ctx, group, mode, others)
 	return withdrawnCount + len(discarded), err
 }
 
-func (n *Node) withdrawFromCatalog(ctx context.Context, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
+func (n *Node) withdrawFromCatalog(ctx context.Context, group Group, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
 		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
-			mode(n.peer, chunk, done)
+			mode(n.peer.GetProvider(), group.getEditor(), chunk, done)
 			return nil
 		})
 		if err != nil {

@@ -25,6 +25,8 @@ type PendingWithdrawal struct {
 // Catalog is the content that a peer provides. No serial is 0.
 type Catalog interface {
 	State
+	Groups
+	Snapshotter
 	// IsRestored reports whether the catalog came from a backup or from damaged files, and so may have
 	// ids that were withdrawn since. That lasts, also across restarts, until SetRestored(false).
 	IsRestored() (bool, error)

@@ -73,7 +73,11 @@ func (c *Catalog) Get(multihashes [][]byte) (serials []uint64, err error) {
 
 // Add implements store.Catalog. Serials follow the order of multihashes, so that
 // withdrawing the oldest content leaves no gaps.
-func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) (serials []uint64, err error) {
+func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error) {
+	return c.addItems("", multihashes, firstSerial, state)
+}
+
+func (c *Catalog) addItems(groupName string, multihashes [][]byte, firstSerial uint64, state []byte) (serials []uint64, err error) {
 	for _, multihash := range multihashes {
 		if len(multihash) > record.MaxMultihashLength {
 			return nil, fmt.Errorf("multihash has %d bytes, expected at most %d", len(multihash), record.MaxMultihashLength)
@@ -83,13 +87,16 @@ func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) (s
 	_, err = c.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
 		var firstIndexes []int
 		serials, firstIndexes = list.findSerials(reader)
-		next, bitmaps := firstSerial, serialEditor{}
+		next, bitmaps, groups := firstSerial, serialEditor{}, newGroupEditor(reader, batch)
 		for i, multihash := range multihashes {
 			if serials[i] = serials[firstIndexes[i]]; serials[i] == 0 {
 				serials[i] = next
 				next++
 				batch.Set(newItemKey(serials[i]), bytes.Clone(multihash))
 				bitmaps.setPresence(reader, serials[i], true)
+			}
+			if firstIndexes[i] == i {
+				groups.addItem(serials[i], groupName, serials[i] >= firstSerial)
 			}
 		}
 		for _, i := range list.order {
@@ -98,6 +105,7 @@ func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) (s
 			}
 		}
 		bitmaps.writeRows(batch)
+		groups.writeSizes()
 		setState(batch, state)
 		return int(next - firstSerial)
 	})
@@ -109,21 +117,17 @@ func (c *Catalog) Remove(multihashes [][]byte) (int, error) { return c.Withdraw(
 
 // Withdraw implements store.Catalog.
 func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
-	return c.removeItems(multihashes, func(batch *kv.Batch, item store.Provided) {
-		if expiry != 0 {
-			batch.Set(newWithdrawalKey(expiry, item.Serial), bytes.Clone(item.Multihash))
-		}
-	})
+	return group{c, scope{isAll: true}}.Withdraw(multihashes, expiry)
 }
 
 // removeItems runs onItem for each removed item, within the update.
-func (c *Catalog) removeItems(multihashes [][]byte, onItem func(*kv.Batch, store.Provided)) (int, error) {
+func (c *Catalog) removeItems(s scope, multihashes [][]byte, onItem func(*kv.Batch, store.Provided)) (int, error) {
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
-		cursors, bitmaps := getCursors(reader, cursorTable), serialEditor{}
+		cursors, bitmaps, groups := getCursors(reader, cursorTable), serialEditor{}, newGroupEditor(reader, batch)
 		for i, serial := range serials {
-			if serial != 0 && firstIndexes[i] == i {
+			if serial != 0 && firstIndexes[i] == i && groups.removeItem(serial, s) {
 				difference--
 				batch.Delete(list.keys[i])
 				batch.Delete(newItemKey(serial))
@@ -134,6 +138,7 @@ func (c *Catalog) removeItems(multihashes [][]byte, onItem func(*kv.Batch, store
 			}
 		}
 		bitmaps.writeRows(batch)
+		groups.writeSizes()
 		return difference
 	})
 	return -difference, err

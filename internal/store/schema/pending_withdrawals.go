@@ -27,9 +27,7 @@ func setPendingWithdrawal(batch *kv.Batch, withdrawal store.PendingWithdrawal) {
 
 // RemoveAndWithdraw implements store.Catalog.
 func (c *Catalog) RemoveAndWithdraw(multihashes [][]byte, nextSerial uint64) (int, error) {
-	return c.removeItems(multihashes, func(batch *kv.Batch, item store.Provided) {
-		setPendingWithdrawal(batch, store.PendingWithdrawal{Provided: item, NextSerial: nextSerial})
-	})
+	return group{c, scope{isAll: true}}.RemoveAndWithdraw(multihashes, nextSerial)
 }
 
 // ListPendingWithdrawals implements store.Catalog.

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/backup"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/node"
+)
+
+func newProvideBackupCommand() *cobra.Command {
+	return NewAPICommand("backup FILE", "Save the running peer's catalog, with its groups, to FILE or to standard output if that is -", cobra.ExactArgs(1),
+		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
+			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
+			defer cancel()
+			if arguments[0] != "-" {
+				return saveBackup(ctx, client, arguments[0])
+			}
+			if isTerminal(command.OutOrStdout()) {
+				return newExitError(ExitUsage, "standard output is a terminal or a device, expected a file or a pipe")
+			}
+			return downloadBackup(ctx, client, command.OutOrStdout())
+		})
+}
+
+// downloadBackup checks the file while it passes it on.
+func downloadBackup(ctx context.Context, client *httpapi.Client, output io.Writer) error {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(client.WriteBackup(ctx, writer)) }()
+	_, err := backup.Read(io.TeeReader(reader, output), nil)
+	return err
+}
+
+// saveBackup replaces the file at path only with a complete, synced backup.
+func saveBackup(ctx context.Context, client *httpapi.Client, path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return newExitError(ExitUsage, "%s is not a regular file; use - for standard output", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return markInvalidInput(err)
+	}
+	defer os.Remove(file.Name()) //nolint:errcheck // the rename has removed it, or an error is being returned
+	if err := cmp.Or(downloadBackup(ctx, client, file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// restoreCommand is the flags of provide restore.
+type restoreCommand struct {
+	program Program
+	flags   *directoryFlags
+	options node.RestoreOptions
+}
+
+func newProvideRestoreCommand(program Program) *cobra.Command {
+	r := &restoreCommand{program: program}
+	command := &cobra.Command{
+		Use:   "restore --data-dir D FILE",
+		Short: "Create the catalog of a stopped peer from a backup in FILE, or on standard input if that is -",
+		Long: `Create the catalog of a stopped peer from a backup in FILE, or on standard input if that is -.
+
+Ids that were withdrawn after the backup stay withdrawn. For an old backup that takes a lookup
+of every id: those without a record are left out, and printed one per line.`,
+		Args: cobra.ExactArgs(1),
+		RunE: r.run,
+	}
+	r.flags = addDataDirectoryFlag(command).addSourceFlags(command)
+	command.Flags().BoolVar(&r.options.KeepsLapsed, "keep-lapsed", false, "restore every id of an old backup, also those that were withdrawn since")
+	return command
+}
+
+func (r *restoreCommand) run(command *cobra.Command, arguments []string) error {
+	loaded, err := r.flags.loadDirectory(command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	input := command.InOrStdin()
+	if arguments[0] != "-" {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return markInvalidInput(err)
+		}
+		defer file.Close()
+		input = file
+	}
+	output := bufio.NewWriter(command.OutOrStdout())
+	r.options.OnOmit = func(id cid.Cid) error {
+		_, err := fmt.Fprintln(output, id)
+		return err
+	}
+	result, err := node.RestoreCatalog(command.Context(), node.Config{
+		Network: loaded.network, Settings: loaded.settings, Key: loaded.key, DataDirectory: loaded.path, Software: r.program.Software,
+	}, input, r.options)
+	switch {
+	case errors.Is(err, node.ErrRestoreUnchecked):
+		return newExitError(ExitUnavailable, "%w; repeat the command, or pass --keep-lapsed to provide withdrawn ids too", err)
+	case errors.Is(err, node.ErrAllLapsed):
+		return newExitError(ExitUsage, "%w; pass --keep-lapsed to provide them all", err)
+	case errors.Is(err, node.ErrRestoreRefused) || errors.Is(err, backup.ErrInvalid):
+		return markInvalidInput(err)
+	case err != nil:
+		return err
+	}
+	command.PrintErrf("restored %d ids as of %s, and left out %d without a record; start the peer now\n", result.RestoredCount, result.BackupTime.Format(time.RFC3339), result.OmittedCount)
+	return output.Flush()
+}

@@ -1,0 +1,224 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
+)
+
+// An item without a row in membershipTable is in the unnamed group alone, so a catalog without
+// named groups has none of these tables. Rows name serials, which are never used again: those that
+// outlive their item, after a withdrawal by a release without groups, cannot affect a later one.
+const (
+	// membershipTable has an empty row for each serial and group name, which may be "".
+	membershipTable table = 'M'
+	// groupItemTable has an empty row for each name, 0 and serial.
+	groupItemTable table = 'G'
+	// groupSizeTable counts those rows for each name.
+	groupSizeTable table = 'N'
+)
+
+// scope is the groups that an edit applies to.
+type scope struct {
+	name string
+	// isAll makes a withdrawal ignore name.
+	isAll bool
+}
+
+func newMembershipKey(serial uint64, name string) []byte {
+	return membershipTable.newKey(encodeKeyPart(serial), []byte(name))
+}
+
+func newGroupPrefix(name string) []byte { return groupItemTable.newKey([]byte(name), []byte{0}) }
+
+func newGroupItemKey(name string, serial uint64) []byte {
+	return binary.BigEndian.AppendUint64(newGroupPrefix(name), serial)
+}
+
+// listMemberships returns up to maxCount names, or all if that is negative.
+func listMemberships(reader kv.Reader, serial uint64, maxCount int) (names []string) {
+	prefix := newMembershipKey(serial, "")
+	for key := range kv.ScanPrefix(reader, prefix) {
+		if names = append(names, string(key[len(prefix):])); len(names) == maxCount {
+			break
+		}
+	}
+	return names
+}
+
+// groupEditor collects the changes of memberships in one update. It takes each serial at most once.
+type groupEditor struct {
+	reader kv.Reader
+	batch  *kv.Batch
+	// hasRows is false if membershipTable is empty.
+	hasRows bool
+	// sizes has the new size of each changed group, and names their order.
+	sizes map[string]uint64
+	names []string
+}
+
+func newGroupEditor(reader kv.Reader, batch *kv.Batch) *groupEditor {
+	e := &groupEditor{reader: reader, batch: batch, sizes: map[string]uint64{}}
+	for range kv.ScanPrefix(reader, membershipTable.newKey()) {
+		e.hasRows = true
+		break
+	}
+	return e
+}
+
+func (e *groupEditor) hasMembership(serial uint64, name string) bool {
+	_, exists := e.reader.Get(newMembershipKey(serial, name))
+	return exists
+}
+
+func (e *groupEditor) listNames(serial uint64, maxCount int) []string {
+	if !e.hasRows {
+		return nil
+	}
+	return listMemberships(e.reader, serial, maxCount)
+}
+
+func (e *groupEditor) setMembership(serial uint64, name string, isMember bool) {
+	*e.batch = append(*e.batch, kv.Mutation{Key: newMembershipKey(serial, name), IsDeletion: !isMember})
+	if name == "" {
+		return
+	}
+	*e.batch = append(*e.batch, kv.Mutation{Key: newGroupItemKey(name, serial), IsDeletion: !isMember})
+	size, isKnown := e.sizes[name]
+	if !isKnown {
+		size, e.names = getCounter(e.reader, groupSizeTable.newKey([]byte(name))), append(e.names, name)
+	}
+	if isMember {
+		e.sizes[name] = size + 1
+	} else {
+		e.sizes[name] = max(size, 1) - 1
+	}
+}
+
+// addItem puts the item with serial in the group name.
+func (e *groupEditor) addItem(serial uint64, name string, isNew bool) {
+	if isNew {
+		if name != "" {
+			e.setMembership(serial, name, true)
+		}
+		return
+	}
+	switch hasNames := len(e.listNames(serial, 1)) > 0; {
+	case hasNames && !e.hasMembership(serial, name):
+		e.setMembership(serial, name, true)
+	case !hasNames && name != "":
+		e.setMembership(serial, "", true)
+		e.setMembership(serial, name, true)
+	}
+}
+
+// removeItem takes the item with serial out of the groups of s, and reports whether it is in none afterwards.
+func (e *groupEditor) removeItem(serial uint64, s scope) (isLast bool) {
+	if s.isAll {
+		for _, name := range e.listNames(serial, -1) {
+			e.setMembership(serial, name, false)
+		}
+		return true
+	}
+	names := e.listNames(serial, 2)
+	if len(names) == 0 || !e.hasMembership(serial, s.name) {
+		return len(names) == 0 && s.name == ""
+	}
+	e.setMembership(serial, s.name, false)
+	return len(names) == 1
+}
+
+func (e *groupEditor) writeSizes() {
+	for _, name := range e.names {
+		setCounter(e.batch, groupSizeTable.newKey([]byte(name)), e.sizes[name])
+	}
+}
+
+// group implements store.Editor.
+type group struct {
+	catalog *Catalog
+	scope   scope
+}
+
+// GetGroup implements store.Groups.
+func (c *Catalog) GetGroup(name string) store.Editor { return group{c, scope{name: name}} }
+
+func (g group) Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error) {
+	return g.catalog.addItems(g.scope.name, multihashes, firstSerial, state)
+}
+
+func (g group) RemoveAndWithdraw(multihashes [][]byte, nextSerial uint64) (int, error) {
+	return g.catalog.removeItems(g.scope, multihashes, func(batch *kv.Batch, item store.Provided) {
+		setPendingWithdrawal(batch, store.PendingWithdrawal{Provided: item, NextSerial: nextSerial})
+	})
+}
+
+func (g group) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
+	return g.catalog.removeItems(g.scope, multihashes, func(batch *kv.Batch, item store.Provided) {
+		if expiry != 0 {
+			batch.Set(newWithdrawalKey(expiry, item.Serial), bytes.Clone(item.Multihash))
+		}
+	})
+}
+
+// GetGroupNames implements store.Groups.
+func (c *Catalog) GetGroupNames(multihashes [][]byte) (names [][]string, err error) {
+	list, names := newKeyList(multihashes), make([][]string, len(multihashes))
+	return names, c.database.View(func(reader kv.Reader) {
+		serials, _ := list.findSerials(reader)
+		for i, serial := range serials {
+			if serial == 0 {
+				continue
+			}
+			if names[i] = listMemberships(reader, serial, -1); names[i] == nil {
+				names[i] = []string{""}
+			}
+		}
+	})
+}
+
+// ListGroup implements store.Groups. It deletes the rows that have outlived their items.
+func (c *Catalog) ListGroup(name string, minSerial uint64, maxCount int) (multihashes [][]byte, nextSerial uint64, err error) {
+	var stale []uint64
+	prefix := newGroupPrefix(name)
+	err = c.database.View(func(reader kv.Reader) {
+		for key := range reader.Scan(newGroupItemKey(name, minSerial), kv.GetPrefixEnd(prefix)) {
+			serial := decodeNumberKey(reader, key[len(prefix)-1:])
+			if len(multihashes)+len(stale) == maxCount {
+				nextSerial = serial
+				return
+			}
+			if multihash, exists := reader.Get(newItemKey(serial)); exists {
+				multihashes = append(multihashes, bytes.Clone(multihash))
+			} else {
+				stale = append(stale, serial)
+			}
+		}
+	})
+	if err == nil && len(stale) > 0 {
+		err = c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
+			groups := newGroupEditor(reader, batch)
+			for _, serial := range stale {
+				groups.removeItem(serial, scope{isAll: true})
+			}
+			groups.writeSizes()
+		})
+	}
+	return multihashes, nextSerial, err
+}
+
+// ListGroupSizes implements store.Groups.
+func (c *Catalog) ListGroupSizes(after string, maxCount int) (sizes []store.GroupSize, err error) {
+	err = c.database.View(func(reader kv.Reader) {
+		for key, data := range reader.Scan(groupSizeTable.newKey([]byte(after), []byte{0}), kv.GetPrefixEnd(groupSizeTable.newKey())) {
+			var size counter
+			if len(sizes) == maxCount || !decodeRow(reader, key, data, &size) {
+				return
+			}
+			sizes = append(sizes, store.GroupSize{Name: string(key[1:]), Count: int(size)})
+		}
+	})
+	return sizes, err
+}

@@ -1,0 +1,132 @@
+package schema_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/schema"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+)
+
+// groupModel has the names of the groups of each multihash.
+type groupModel map[string]map[string]bool
+
+func listGroup(t *testing.T, catalog store.Catalog, name string) (members []string) {
+	t.Helper()
+	for serial, isFirst := uint64(0), true; isFirst || serial != 0; isFirst = false {
+		part, next, err := catalog.ListGroup(name, serial, 7)
+		storetest.RequireNoError(t, err)
+		for _, multihash := range part {
+			members = append(members, string(multihash))
+		}
+		serial = next
+	}
+	slices.Sort(members)
+	return members
+}
+
+func (m groupModel) compare(t *testing.T, catalog store.Catalog, names []string) {
+	t.Helper()
+	var expectedSizes []store.GroupSize
+	for _, name := range names {
+		expected := slices.DeleteFunc(slices.Sorted(maps.Keys(m)), func(multihash string) bool { return !m[multihash][name] })
+		if members := listGroup(t, catalog, name); !slices.Equal(members, expected) {
+			t.Fatalf("group %q has %x, expected %x", name, members, expected)
+		}
+		if len(expected) > 0 {
+			expectedSizes = append(expectedSizes, store.GroupSize{Name: name, Count: len(expected)})
+		}
+	}
+	sizes, err := catalog.ListGroupSizes("", 1)
+	if err == nil && len(sizes) > 0 {
+		var rest []store.GroupSize
+		rest, err = catalog.ListGroupSizes(sizes[0].Name, 10)
+		sizes = append(sizes, rest...)
+	}
+	if err != nil || !slices.Equal(sizes, expectedSizes) || catalog.GetCount() != len(m) {
+		t.Fatalf("the catalog has %d items and the groups %v, with error %v; expected %d and %v", catalog.GetCount(), sizes, err, len(m), expectedSizes)
+	}
+	for multihash, expected := range m {
+		if found, err := catalog.GetGroupNames([][]byte{[]byte(multihash)}); err != nil || !slices.Equal(found[0], slices.Sorted(maps.Keys(expected))) {
+			t.Fatalf("the groups of %x are %q, %v, expected %v", multihash, found, err, expected)
+		}
+	}
+}
+
+func TestGroupsMatchModel(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, b backend) {
+		random, open, model, names := rand.New(rand.NewPCG(1, 0)), b.newCatalogOpener(t), groupModel{}, []string{"", "a", "a b", "ab"}
+		catalog := open()
+		for step := range uint64(1500) {
+			var multihashes [][]byte
+			for range random.IntN(12) {
+				multihashes = append(multihashes, newMultihashes(random.IntN(30))...)
+			}
+			name, isAll := names[random.IntN(len(names))], random.IntN(8) == 0
+			editor := catalog.GetGroup(name)
+			if isAll {
+				name, editor = "", catalog
+			}
+			if random.IntN(5) < 2 {
+				_, err := editor.Add(multihashes, 100*step+1, nil)
+				storetest.RequireNoError(t, err)
+				for _, multihash := range multihashes {
+					if model[string(multihash)] == nil {
+						model[string(multihash)] = map[string]bool{}
+					}
+					model[string(multihash)][name] = true
+				}
+				continue
+			}
+			previousCount := len(model)
+			for _, multihash := range multihashes {
+				if delete(model[string(multihash)], name); isAll || len(model[string(multihash)]) == 0 {
+					delete(model, string(multihash))
+				}
+			}
+			withdraw := func() (int, error) { return editor.RemoveAndWithdraw(multihashes, 100*step) }
+			if step%2 == 0 {
+				withdraw = func() (int, error) { return editor.Withdraw(multihashes, 1) }
+			}
+			if count, err := withdraw(); err != nil || count != previousCount-len(model) {
+				t.Fatalf("the withdrawal from %q = %d, %v, expected %d", name, count, err, previousCount-len(model))
+			}
+			if step%200 == 0 {
+				catalog = open()
+			}
+			model.compare(t, catalog, names[1:])
+		}
+	})
+}
+
+// groupUnawareDatabase drops the mutations of groups while isOld is set, as a release without groups would.
+type groupUnawareDatabase struct {
+	kv.Database
+	isOld bool
+}
+
+func (d *groupUnawareDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
+	return d.Database.Update(func(reader kv.Reader, batch *kv.Batch) {
+		write(reader, batch)
+		*batch = slices.DeleteFunc(*batch, func(mutation kv.Mutation) bool { return d.isOld && mutation.Key[0] < 'a' })
+	})
+}
+
+func TestGroupForgetsWhatAnEarlierReleaseHasWithdrawn(t *testing.T) {
+	database, multihashes := &groupUnawareDatabase{Database: kv.NewMemory()}, newMultihashes(1, 2)
+	catalog, err := schema.OpenCatalog(database)
+	storetest.RequireNoError(t, err)
+	_, err = catalog.GetGroup("pin").Add(multihashes, 1, nil)
+	storetest.RequireNoError(t, err)
+	database.isOld = true
+	_, err = catalog.Remove(multihashes[:1])
+	storetest.RequireNoError(t, err)
+	_, err = catalog.Add(multihashes[:1], 10, nil)
+	storetest.RequireNoError(t, err)
+	database.isOld = false
+	groupModel{string(multihashes[0]): {"": true}, string(multihashes[1]): {"pin": true}}.compare(t, catalog, []string{"pin"})
+}
