@@ -191,9 +191,10 @@ func (p *poller) runRounds(runner *os.File) (isReplaced bool) {
 			p.updateTimer()
 			return false
 		}
+		// The monitor ends the time slice. If the runner yielded, it would read only one
+		// batch for each slice of a busy worker, and requests would queue in the kernel.
 		p.mutex.Unlock()
 		WakeMonitor()
-		runtime.Gosched() // the handlers may have started workers
 		p.mutex.Lock()
 	}
 	if p.runner != nil && p.ready.Len() > 0 { // the source that blocked this runner is due again

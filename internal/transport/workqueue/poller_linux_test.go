@@ -68,6 +68,24 @@ func TestFloodedDescriptorStarvesNoOtherSource(t *testing.T) {
 	expectSignal(t, signals, "an alarm")
 }
 
+// The busy goroutine counts the times that it gets the only thread.
+func TestBacklogIsReadWithoutYieldingToBusyGoroutines(t *testing.T) {
+	const batchCount = 1000
+	useOnePoller(t)
+	var handledCount atomic.Int32
+	_, signal := watchCounter(t, func() bool { return handledCount.Add(1) < batchCount })
+	signal()
+	interruptionCount := 0
+	for previous := int32(0); previous < batchCount; runtime.Gosched() {
+		if count := handledCount.Load(); count != previous {
+			previous, interruptionCount = count, interruptionCount+1
+		}
+	}
+	if interruptionCount > batchCount/4 {
+		t.Errorf("the runner was interrupted %d times in %d batches", interruptionCount, batchCount)
+	}
+}
+
 func TestBlockedHandlerDelaysOnlyItself(t *testing.T) {
 	useOnePoller(t)
 	started, resumed, fired := make(chan struct{}), make(chan struct{}), make(chan struct{})
