@@ -72,3 +72,17 @@ An [earlier estimate](entry-index.md#not-built) had dismissed a deeper level 0 a
 With 16 sublevels a read of 8 keys during the fill took 196 µs instead of 151 to 167. A server that mostly reads should not pay that for good, and one that is being filled should not compact. So the store adds up what its reads have spent on the additional runs, and merges them when that equals the cost of the merge. This replaces the compaction after a bulk load, which every joiner paid when it could least afford it.
 
 The price is free space: a compaction now rewrites the whole base level at once, so it needs as much space as the store has, up to about 256 MB, instead of 32 MB.
+
+## The index's chunks
+
+A full server had 85 MB of live heap in 118 MB of spans. Each chunk of the index grew to the allocator's next size class when it was full, so all chunks moved through the classes together and left partly used spans behind. They now all have one capacity. When one is full, 12 neighbors share their elements, and gain a chunk only when they are 97% full.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkInsert`, ns an element (three alternating runs) | 752 to 1,034 | 439 to 476 |
+| its allocations, bytes an element | 268 | 26 |
+| spans in use on a full server after bulk announces, MB (one run) | 118 | 104 |
+
+Most of the remaining 20 MB of unused span space is the filter's blocks, which still grow through the size classes.
+
+The duplicate check of a new entry now looks at the provider's own keys first. Those are adjacent, so a request misses the caches a few times instead of once for each entry. That change was not timed by itself.

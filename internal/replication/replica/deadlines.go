@@ -38,6 +38,11 @@ func (d Deadlines) IsShort(position keyspace.Position, expiry int64) bool {
 	return d.Get(position) < expiry+d.margin
 }
 
+// IsShortOrPassed is IsShort or HasPassed, with one search of the filter.
+func (d Deadlines) IsShortOrPassed(position keyspace.Position, expiry int64) bool {
+	return d.Get(position) < max(expiry+d.margin, d.now+1)
+}
+
 // FillDeadlines sets the Deadline of records that are sent to another server. It is safe for concurrent use.
 func (rp *Replica) FillDeadlines(records []record.Record) {
 	filter := rp.Records.GetFilter()

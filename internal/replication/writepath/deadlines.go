@@ -22,7 +22,7 @@ func selectTimelyRecords(records []record.Record, deadlines replica.Deadlines) [
 func listShortIndexes(records []record.Record, deadlines replica.Deadlines) (indexes []int) {
 	for index := range records {
 		r := &records[index]
-		if !r.Lease.IsWithdrawal && (deadlines.IsShort(r.Position, r.Lease.Expiry) || deadlines.HasPassed(r.Position, 0)) {
+		if !r.Lease.IsWithdrawal && deadlines.IsShortOrPassed(r.Position, r.Lease.Expiry) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -50,10 +50,13 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 				entry.Deadline = expiry
 			}
 			if isOwn, _ := ownKeys.Classify(prefix); isOwn {
-				entries, reply.HasDeadline = append(entries, entry), reply.HasDeadline || !deadlines.HasPassed(prefix.First(), 0)
+				entries = append(entries, entry)
 			}
 		}
-		err = h.MergeFilter(entries)
+		err = h.MergeFilter(entries) // which leaves their part of the filter in the processor's caches
+		reply.HasDeadline = slices.ContainsFunc(entries, func(entry keyfilter.Entry) bool {
+			return !deadlines.HasPassed(entry.Fingerprint.GetFirstPosition(), 0)
+		})
 	}, func() {
 		if err != nil {
 			send(h.NewStoreFailure(err))

@@ -54,6 +54,12 @@ func (p *providerIndex) add(hash providerHash, offset, serial uint64) {
 	}
 }
 
+// mayHave is false only if the provider has no entry with offset. A provider's keys
+// are adjacent, so the checks of one request share their cache lines.
+func (p *providerIndex) mayHave(hash providerHash, offset uint64) bool {
+	return p.large[hash] != nil || p.keys.Seek(hash.newKey(offset)).HasKey(hash.newKey(offset))
+}
+
 func (p *providerIndex) remove(hash providerHash, offset uint64) {
 	if large := p.large[hash]; large != nil {
 		large.count--

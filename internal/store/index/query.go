@@ -29,6 +29,9 @@ func (x *Index) FindLease(key Key) (lease Lease, exists bool) {
 func (x *Index) HasProviderAt(offset uint64, provider record.ProviderKey) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
+	if !x.providers.mayHave(hashProvider(provider), offset) {
+		return false
+	}
 	_, g := x.seekProvider(&Key{Offset: offset, Provider: provider})
 	return g != nil
 }

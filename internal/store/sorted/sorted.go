@@ -12,8 +12,6 @@ import (
 const (
 	// maxChunkLength bounds the elements that one insertion moves.
 	maxChunkLength = 256
-	// loadedChunkLength is where ascending insertions end a chunk. With full chunks, each later insertion would split one.
-	loadedChunkLength = maxChunkLength * 3 / 4
 	// windowRadius exceeds the error of most estimates of a random key's index in a chunk.
 	windowRadius = 10
 )
@@ -138,59 +136,26 @@ func (m *Map[V]) ScanChunks(c Cursor[V], last uint64) iter.Seq2[[]uint64, []V] {
 
 // Insert adds an element before c, which must be the result of a seek of key.
 func (m *Map[V]) Insert(c Cursor[V], key uint64, value V) {
-	// The end of the previous chunk is the same position, and lets ascending insertions fill their chunks.
-	if c.index == 0 && c.chunkIndex > 0 {
+	if !c.IsValid() && c.chunkIndex > 0 {
 		c.chunkIndex, c.index = c.chunkIndex-1, len(m.chunks[c.chunkIndex-1].keys)
 	}
 	switch {
 	case len(m.chunks) == 0:
 		m.chunks, m.lastKeys = make([]chunk[V], 1), make([]uint64, 1)
-	case c.chunkIndex == len(m.chunks)-1 && c.index == len(m.chunks[c.chunkIndex].keys) && c.index >= loadedChunkLength:
-		c = m.appendChunk()
+	case c.index == maxChunkLength: // ascending insertions fill their chunks
+		m.chunks, m.lastKeys = append(m.chunks, newChunk[V]()), append(m.lastKeys, 0)
+		c.chunkIndex, c.index = c.chunkIndex+1, 0
 	case len(m.chunks[c.chunkIndex].keys) == maxChunkLength:
-		c = m.splitChunk(c)
+		c = m.makeRoom(c)
 	}
 	part := &m.chunks[c.chunkIndex]
-	part.keys, part.values = insertElement(part.keys, c.index, key), insertElement(part.values, c.index, value)
+	if length := len(part.keys); length == cap(part.keys) { // the only chunk of a small map
+		capacity := min(max(2*length, 1), maxChunkLength)
+		part.keys, part.values = append(make([]uint64, 0, capacity), part.keys...), append(make([]V, 0, capacity), part.values...)
+	}
+	part.keys, part.values = slices.Insert(part.keys, c.index, key), slices.Insert(part.values, c.index, value)
 	m.lastKeys[c.chunkIndex] = part.keys[len(part.keys)-1]
 	m.length++
-}
-
-// insertElement is slices.Insert, but grows elements only to the allocator's next size class.
-func insertElement[T any](elements []T, index int, inserted T) []T {
-	if len(elements) < cap(elements) {
-		return slices.Insert(elements, index, inserted)
-	}
-	return append(append(append(slices.Grow([]T(nil), len(elements)+1), elements[:index]...), inserted), elements[index:]...)
-}
-
-// appendChunk adds an empty chunk, into which the caller must insert.
-func (m *Map[V]) appendChunk() Cursor[V] {
-	var last chunk[V]
-	if m.length > 16*maxChunkLength { // a large map that grows at its end is being loaded
-		last = last.resize(loadedChunkLength)
-	}
-	m.chunks, m.lastKeys = append(m.chunks, last), append(m.lastKeys, 0)
-	return Cursor[V]{source: m, chunkIndex: len(m.chunks) - 1}
-}
-
-// splitChunk halves the full chunk of c, and returns the same position.
-func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
-	const halfLength = maxChunkLength / 2
-	full := m.chunks[c.chunkIndex]
-	lower := chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength)
-	upper := chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength)
-	m.chunks[c.chunkIndex] = upper
-	m.chunks, m.lastKeys = slices.Insert(m.chunks, c.chunkIndex, lower), slices.Insert(m.lastKeys, c.chunkIndex, lower.keys[len(lower.keys)-1])
-	if c.index >= len(lower.keys) {
-		c.chunkIndex, c.index = c.chunkIndex+1, c.index-len(lower.keys)
-	}
-	return c
-}
-
-// resize returns a copy of part with at least the given capacity.
-func (part chunk[V]) resize(capacity int) chunk[V] {
-	return chunk[V]{append(slices.Grow([]uint64(nil), capacity), part.keys...), append(slices.Grow([]V(nil), capacity), part.values...)}
 }
 
 // ReplaceKey gives the element at a valid cursor a key that keeps the order.
@@ -205,14 +170,18 @@ func (m *Map[V]) ReplaceKey(c Cursor[V], key uint64) {
 func (m *Map[V]) Delete(c Cursor[V]) {
 	part := &m.chunks[c.chunkIndex]
 	part.keys, part.values = slices.Delete(part.keys, c.index, c.index+1), slices.Delete(part.values, c.index, c.index+1)
-	m.length--
-	m.shrinkChunk(c.chunkIndex)
+	if m.length--; len(part.keys) > 0 {
+		m.lastKeys[c.chunkIndex] = part.keys[len(part.keys)-1]
+	}
+	m.shrinkGroup(c.chunkIndex)
 }
 
 // DeleteFunc removes the elements with a key from first to last, inclusive, for which isDeleted is true.
 func (m *Map[V]) DeleteFunc(first, last uint64, isDeleted func(key uint64, value *V) bool) {
-	for chunkIndex := m.Seek(first).chunkIndex; chunkIndex < len(m.chunks) && m.chunks[chunkIndex].keys[0] <= last; {
-		part, keptCount := &m.chunks[chunkIndex], 0
+	firstIndex := m.Seek(first).chunkIndex
+	endIndex := firstIndex
+	for endIndex < len(m.chunks) && m.chunks[endIndex].keys[0] <= last {
+		part, keptCount := &m.chunks[endIndex], 0
 		for i, key := range part.keys {
 			if key < first || key > last || !isDeleted(key, &part.values[i]) {
 				part.keys[keptCount], part.values[keptCount] = key, part.values[i]
@@ -220,29 +189,15 @@ func (m *Map[V]) DeleteFunc(first, last uint64, isDeleted func(key uint64, value
 			}
 		}
 		m.length -= len(part.keys) - keptCount
-		part.keys, part.values = part.keys[:keptCount], slices.Delete(part.values, keptCount, len(part.values))
-		if !m.shrinkChunk(chunkIndex) {
-			chunkIndex++
+		clear(part.values[keptCount:])
+		if part.setLength(keptCount); keptCount == 0 {
+			m.chunks, m.lastKeys = slices.Delete(m.chunks, endIndex, endIndex+1), slices.Delete(m.lastKeys, endIndex, endIndex+1)
+			continue
 		}
+		m.lastKeys[endIndex] = part.keys[keptCount-1]
+		endIndex++
 	}
-}
-
-// shrinkChunk frees the memory that a chunk no longer needs. It removes the chunk if
-// that is empty, or so small that its predecessor can take its elements.
-func (m *Map[V]) shrinkChunk(chunkIndex int) (isRemoved bool) {
-	part := &m.chunks[chunkIndex]
-	length := len(part.keys)
-	if length > 0 && (chunkIndex == 0 || length+len(m.chunks[chunkIndex-1].keys) > maxChunkLength/2) {
-		if m.lastKeys[chunkIndex] = part.keys[length-1]; cap(part.keys) > length+length/4+16 {
-			*part = part.resize(length)
-		}
-		return false
+	for chunkIndex, laterCount := firstIndex, len(m.chunks)-endIndex; chunkIndex < len(m.chunks)-laterCount; {
+		chunkIndex = m.shrinkGroup(chunkIndex)
 	}
-	if length > 0 {
-		previous := &m.chunks[chunkIndex-1]
-		merged := previous.resize(len(previous.keys) + length)
-		*previous, m.lastKeys[chunkIndex-1] = chunk[V]{append(merged.keys, part.keys...), append(merged.values, part.values...)}, part.keys[length-1]
-	}
-	m.chunks, m.lastKeys = slices.Delete(m.chunks, chunkIndex, chunkIndex+1), slices.Delete(m.lastKeys, chunkIndex, chunkIndex+1)
-	return true
 }
