@@ -226,7 +226,7 @@ func (s *directSearch) getProof() proof.Level { return s.tracker.GetLevel(s.isFe
 func (s *directSearch) canProve() bool {
 	policy := s.lookup.getPolicy()
 	return policy.Complete == 0 || policy.Complete.Contains(s.scheme.Version()) || s.lookup.isRefused() ||
-		s.lookup.getEarlierKeyspaces().Contains(s.scheme.Version()) && s.lookup.isOwnKeyspaceEmpty()
+		s.lookup.getEarlierKeyspaces().Contains(s.scheme.Version()) && s.lookup.lacksConfirmedRecord()
 }
 
 func (s *directSearch) retry(attempt int) {

@@ -10,8 +10,14 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxMemberPrekeyCount keeps most views within the reply that two padded packets pay for.
-const maxMemberPrekeyCount = 30
+const (
+	// A view's members and their prekeys stay within maxMembersSize, which two padded packets pay for.
+	maxMembersSize = 5450
+	memberSize     = 42
+	prekeySize     = 101
+	// minMemberPrekeyCount covers the replicas of the keys near the target, in a view of any size.
+	minMemberPrekeyCount = 30
+)
 
 // knownPrekey is the prekey that a peer uses for one server. The transport verifies it, and a false one costs a handshake.
 type knownPrekey struct {
@@ -62,10 +68,10 @@ func (r *Router) findSharedPrekey(server identity.PeerID, now time.Time) identit
 	return identity.Prekey{}
 }
 
-// GetMemberPrekeys returns wire.QueryReply.MemberPrekeys for v. Only the members closest to target have one.
+// GetMemberPrekeys returns wire.QueryReply.MemberPrekeys for v. In a large view, only the members closest to target have one.
 func (r *Router) GetMemberPrekeys(v *view.View, target keyspace.Position) []identity.Prekey {
 	prekeys, now := make([]identity.Prekey, len(v.Members)), r.Now()
-	for _, i := range v.SelectClosest(target, maxMemberPrekeyCount) {
+	for _, i := range v.SelectClosest(target, max((maxMembersSize-len(v.Members)*memberSize)/prekeySize, minMemberPrekeyCount)) {
 		prekeys[i] = r.findSharedPrekey(v.Members[i].Endpoint.ID, now)
 	}
 	return prekeys
