@@ -18,6 +18,9 @@ const (
 	eventBatchLength = 64
 	// alarmResolution lets the alarms that are due at about the same time share a wake-up.
 	alarmResolution = 250 * time.Microsecond
+	// maxWatchCount bounds the sockets of a poller. Go divides the threads equally between busy
+	// goroutines, so a process with many peers needs many pollers to keep up with their workers.
+	maxWatchCount = 8
 )
 
 // poller runs the handlers of its descriptors and alarms on one goroutine, the runner. It
@@ -45,7 +48,7 @@ type poller struct {
 	events [eventBatchLength]unix.EpollEvent
 }
 
-// registry has the open pollers of the process, of which there is at most one for each thread.
+// registry has the open pollers of the process.
 var registry struct {
 	mutex   sync.Mutex
 	pollers []*poller
@@ -79,7 +82,8 @@ type source struct {
 	running sync.WaitGroup
 }
 
-// attach assigns s to the poller with the fewest sources of its kind.
+// attach assigns s to the poller with the fewest sources of its kind. It opens another
+// while there are fewer pollers than threads, or if all are full.
 func (s *source) attach() error {
 	registry.mutex.Lock()
 	defer registry.mutex.Unlock()
@@ -88,7 +92,7 @@ func (s *source) attach() error {
 			s.poller = p
 		}
 	}
-	if s.poller == nil || s.poller.sourceCounts[s.kind] > 0 && len(registry.pollers) < runtime.GOMAXPROCS(0) {
+	if s.poller == nil || s.poller.sourceCounts[s.kind] > 0 && len(registry.pollers) < runtime.GOMAXPROCS(0) || s.kind == kindWatch && s.poller.sourceCounts[kindWatch] >= maxWatchCount {
 		if added, err := openPoller(); err == nil {
 			s.poller, registry.pollers = added, append(registry.pollers, added)
 		} else if s.poller == nil {
