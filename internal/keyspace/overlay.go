@@ -1,5 +1,7 @@
 package keyspace
 
+import "math/bits"
+
 // Overlay bounds the cost of combining sets that other peers have sent. A union of
 // n sets of 2 nodes can have 2^n nodes, so a limit on each set bounds nothing.
 //
@@ -10,6 +12,11 @@ type Overlay struct {
 	maxNodeCount int
 	// nodes includes the leaves. References are indexes, and the root is the last node.
 	nodes []node
+	// deferred has the sets that nodes omits, because all added sets together test too few bits to exceed the limit.
+	deferred []Set
+	// testedBits has those bits, of which there are testedCount.
+	testedBits  Position
+	testedCount int
 }
 
 // NewOverlay returns an overlay of no set that will not grow beyond maxNodeCount nodes.
@@ -20,6 +27,24 @@ func NewOverlay(maxNodeCount int) *Overlay {
 // TryAdd adds sets and returns true, or returns false and adds none if they exceed
 // the limit. It takes at most maxNodeCount steps for each set.
 func (o *Overlay) TryAdd(sets ...Set) bool {
+	for _, set := range sets {
+		for reference := leafCount; reference <= set.getRoot(); reference++ {
+			if bitIndex := set.getNode(reference).bitIndex; o.testedBits.Bit(bitIndex) == 0 {
+				o.testedBits, o.testedCount = o.testedBits.FlipBit(bitIndex), o.testedCount+1
+			}
+		}
+	}
+	// A complete tree of n bits has fewer than 2^(n+1) nodes. The sets of one region seldom test over 12.
+	if o.testedCount+1 < bits.Len(uint(o.maxNodeCount)) {
+		o.deferred = append(o.deferred, sets...)
+		return true
+	}
+	o.refine(o.deferred)
+	o.deferred = nil
+	return o.refine(sets)
+}
+
+func (o *Overlay) refine(sets []Set) bool {
 	nodes := o.nodes
 	var references referenceTable
 	for _, set := range sets {

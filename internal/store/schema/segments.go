@@ -86,11 +86,29 @@ func startsBefore(a, b *segment, next uint64) bool {
 	return firstA < firstB || firstA == firstB && a.lease.isPreferredTo(b.lease)
 }
 
-// sortSegments is a merge sort of segments that may overlap.
+// sortSegments is a merge sort of segments that may overlap. It starts from the runs that are sorted
+// already, such as the ranges of one lease.
 func sortSegments(segments []segment) []segment {
-	if len(segments) <= 1 {
-		return segments
+	var runs [][]segment
+	for start, end := 0, 1; end <= len(segments); end++ {
+		if end == len(segments) || !segments[end].follows(&segments[end-1]) {
+			runs, start = append(runs, segments[start:end]), end
+		}
 	}
-	middle := len(segments) / 2
-	return mergeSegments(sortSegments(segments[:middle]), sortSegments(segments[middle:]))
+	return mergeRuns(runs)
+}
+
+// follows reports whether mergeSegments would leave s after previous, and apart from it.
+func (s *segment) follows(previous *segment) bool {
+	return s.First > previous.Last && (s.lease != previous.lease || s.First > previous.Last+1)
+}
+
+func mergeRuns(runs [][]segment) []segment {
+	switch len(runs) {
+	case 0:
+		return nil
+	case 1:
+		return runs[0]
+	}
+	return mergeSegments(mergeRuns(runs[:len(runs)/2]), mergeRuns(runs[len(runs)/2:]))
 }
