@@ -71,7 +71,7 @@ An [earlier estimate](entry-index.md#not-built) had dismissed a deeper level 0 a
 
 With 16 sublevels a read of 8 keys during the fill took 196 µs instead of 151 to 167. A server that mostly reads should not pay that for good, and one that is being filled should not compact. So the store adds up what its reads have spent on the additional runs, and merges them when that equals the cost of the merge. This replaces the compaction after a bulk load, which every joiner paid when it could least afford it.
 
-The price is free space: a compaction now rewrites the whole base level at once, so it needs as much space as the store has, up to about 256 MB, instead of 32 MB.
+The price is free space: a compaction now rewrites the whole base level at once, so it needs as much space as the store has, up to about 500 MB, instead of 32 MB.
 
 ## The index's chunks
 

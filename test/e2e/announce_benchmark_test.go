@@ -69,6 +69,7 @@ func startAnnounceNetwork(b *testing.B, isFull bool) driver.Network {
 		fillServers(b, servers)
 	}
 	runDevnet("up", "--ready-timeout=10m")
+	time.Sleep(filterPullDelay) // or the first stage would pay for the restart's pulls
 	return network
 }
 
