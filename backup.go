@@ -3,12 +3,16 @@ package wayfern
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/wayfern/wayfern/internal/backup"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/node"
 )
 
@@ -54,6 +58,10 @@ func RestoreCatalog(ctx context.Context, c Config, input io.Reader, options *Res
 	}
 	if c.DataDirectory == "" {
 		return RestoreResult{}, errors.New("wayfern: Config has no DataDirectory")
+	}
+	// Start would create a key, which no backup can have.
+	if _, err := os.Stat(filepath.Join(c.DataDirectory, config.KeyFileName)); err != nil && c.PrivateKey == nil {
+		return RestoreResult{}, fmt.Errorf("%w: restore the peer's key first: %w", ErrRestoreRefused, err)
 	}
 	nodeConfig, err := c.load()
 	if err != nil {

@@ -3,6 +3,7 @@ package wayfern_test
 import (
 	"bufio"
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -127,7 +128,13 @@ func TestRestoreOfAnOldBackupOmitsIDsWithoutARecord(t *testing.T) {
 	if err := os.RemoveAll(filepath.Join(c.DataDirectory, "catalog")); err != nil {
 		t.Fatal(err)
 	}
-	expectRefusal(wayfern.Config{NetworkFile: c.NetworkFile, DataDirectory: t.TempDir()}, bytes.NewReader(file), wayfern.ErrRestoreRefused)
+	for _, key := range []ed25519.PrivateKey{nil, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} {
+		directory := t.TempDir()
+		expectRefusal(wayfern.Config{NetworkFile: c.NetworkFile, DataDirectory: directory, PrivateKey: key}, bytes.NewReader(file), wayfern.ErrRestoreRefused)
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			t.Errorf("a restore without the peer's key has left %v", entries)
+		}
+	}
 	expectRefusal(c, bytes.NewReader(file[:len(file)-1]), wayfern.ErrInvalidBackup)
 	expectRefusal(c, ageBackup(t, onlyWithdrawn), wayfern.ErrRestoreRefused)
 	omittedCount := 0

@@ -230,15 +230,35 @@ func (g *bulkGroup) finishRound() {
 		return
 	}
 	network, now := g.router.Network.ID, g.router.Now()
-	g.router.Offload(func() {
+	g.router.Offload(func() { g.checkSignatures(network, now) }, judgeReads)
+}
+
+// checkSignatures fills signatures for the fetched pages, with one joint check of their claims if all are valid. It blocks.
+func (g *bulkGroup) checkSignatures(network identity.NetworkID, now time.Time) {
+	visitPages := func(visit func(multihash []byte, page *record.Page)) {
 		for _, s := range g.searches {
 			for _, read := range s.fetched {
 				if read.page != nil {
-					newCollector(network, s.key.multihash, &g.signatures).addPage(read.page, now, g.bulk.limit)
+					visit(s.key.multihash, read.page)
 				}
 			}
 		}
-	}, judgeReads)
+	}
+	var messages []identity.SignedMessage
+	var inputs [][]byte
+	visitPages(func(multihash []byte, page *record.Page) {
+		for _, claim := range page.Claims {
+			messages, inputs = append(messages, claim.NewSignedMessage(network, multihash)), append(inputs, newClaimInput(claim, multihash))
+		}
+	})
+	if identity.VerifyBatch(messages) {
+		for _, input := range inputs {
+			g.signatures.check(input, func() bool { return true })
+		}
+	}
+	visitPages(func(multihash []byte, page *record.Page) {
+		newCollector(network, multihash, &g.signatures).addPage(page, now, g.bulk.limit)
+	})
 }
 
 func (g *bulkGroup) finish() {

@@ -40,7 +40,12 @@ func (c *collector) isAuthentic(claim record.Claim, lease *record.Lease) bool {
 }
 
 func (c *collector) isClaimAuthentic(claim record.Claim) bool {
-	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) })
+	return c.signatures.check(newClaimInput(claim, c.multihash), func() bool { return claim.Verify(c.network, c.multihash) })
+}
+
+// newClaimInput returns the input of signatureCache.check for a claim.
+func newClaimInput(claim record.Claim, multihash []byte) []byte {
+	return append(codec.Append([]byte("claim"), &claim), multihash...)
 }
 
 func (c *collector) isSigned(lease *record.Lease) bool {

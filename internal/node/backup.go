@@ -89,28 +89,30 @@ type RestoreResult struct {
 // The next start adopts the withdrawals that holders have, which they keep for one record lifetime. A backup
 // that is older than three quarters of that is checked instead: it loses the ids without a record of the peer.
 func RestoreCatalog(ctx context.Context, c Config, input io.Reader, options RestoreOptions) (result RestoreResult, err error) {
-	lock, err := claimDirectory(c.DataDirectory, c.Key.ID(), c.Network.ID)
-	if err != nil {
-		return result, err
-	}
+	var lock io.Closer
+	var catalog *disk.Catalog
 	target, staging := filepath.Join(c.DataDirectory, catalogName), filepath.Join(c.DataDirectory, restoringName)
-	defer func() { err = errors.Join(err, os.RemoveAll(staging), lock.Close()) }()
-	if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
-		return result, cmp.Or(err, fmt.Errorf("%w: %s exists, and may be newer; move it away first", ErrRestoreRefused, target))
-	}
-	if err := cmp.Or(os.RemoveAll(staging), os.Mkdir(staging, 0o700)); err != nil {
-		return result, err
-	}
-	catalog, err := disk.OpenCatalog(staging)
-	if err != nil {
-		return result, err
-	}
-	header, err := backup.Read(input, func(header backup.Header, snapshot *bufio.Reader) error {
+	defer func() {
+		if lock != nil {
+			err = errors.Join(err, os.RemoveAll(staging), lock.Close())
+		}
+	}()
+	header, err := backup.Read(input, func(header backup.Header, snapshot *bufio.Reader) (err error) {
+		// A claim would bind the directory to the wrong key.
 		if header.Provider != c.Key.ID() || header.Network != c.Network.ID {
 			return fmt.Errorf("%w: it belongs to peer %s of network %s, not to peer %s of network %s", ErrRestoreRefused, header.Provider, header.Network, c.Key.ID(), c.Network.ID)
 		}
+		if lock, err = claimDirectory(c.DataDirectory, c.Key.ID(), c.Network.ID); err != nil {
+			return err
+		}
+		if catalog, err = createCatalog(staging, target); err != nil {
+			return err
+		}
 		return catalog.LoadSnapshot(snapshot)
 	})
+	if catalog == nil {
+		return result, err
+	}
 	if result.BackupTime = header.GetTime().UTC(); err == nil && !options.KeepsLapsed && catalog.GetCount() > 0 {
 		result.OmittedCount, err = omitLapsed(ctx, c, catalog, header.GetTime(), options.OnOmit)
 	}
@@ -121,6 +123,17 @@ func RestoreCatalog(ctx context.Context, c Config, input io.Reader, options Rest
 		return result, cmp.Or(err, ctx.Err())
 	}
 	return result, disk.ReplaceDirectory(vfs.Default, staging, target)
+}
+
+// createCatalog returns an empty catalog in staging, unless target exists.
+func createCatalog(staging, target string) (*disk.Catalog, error) {
+	if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
+		return nil, cmp.Or(err, fmt.Errorf("%w: %s exists, and may be newer; move it away first", ErrRestoreRefused, target))
+	}
+	if err := cmp.Or(os.RemoveAll(staging), os.Mkdir(staging, 0o700)); err != nil {
+		return nil, err
+	}
+	return disk.OpenCatalog(staging)
 }
 
 func saveRestoredFiles(directory string, header backup.Header) error {

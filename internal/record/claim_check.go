@@ -45,6 +45,11 @@ func (v Validator) FindInvalidClaims(records []Record) (indexes []int) {
 	return indexes
 }
 
+// NewSignedMessage returns what Verify checks, for identity.VerifyBatch.
+func (claim *Claim) NewSignedMessage(network identity.NetworkID, multihash []byte) identity.SignedMessage {
+	return identity.SignedMessage{Signer: claim.Provider, Preimage: claim.appendPreimage(nil, network, claim.ComputeTag(network, multihash)), Signature: claim.Signature}
+}
+
 // RemoveInvalidClaims returns the others of records, in the same array.
 func (v Validator) RemoveInvalidClaims(records []Record) []Record {
 	valid, _ := PartitionRecords(records, v.FindInvalidClaims(records))

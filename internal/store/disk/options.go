@@ -41,6 +41,9 @@ type tuning func(*pebble.Options)
 func tuneForCatalog(options *pebble.Options) {
 	options.CacheSize, options.MemTableSize = 48<<20, 16<<20
 	options.CompactionConcurrencyRange = func() (int, int) { return 2, 2 }
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, schema.GetCatalogTableEnd(start), nil
+	}
 }
 
 // tuneForRecords suits point reads within a small memory.

@@ -87,7 +87,7 @@ func (c *Catalog) addItems(groupName string, multihashes [][]byte, firstSerial u
 	_, err = c.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
 		var firstIndexes []int
 		serials, firstIndexes = list.findSerials(reader)
-		next, bitmaps, groups := firstSerial, serialEditor{}, newGroupEditor(reader, batch)
+		next, bitmaps, groups := firstSerial, serialEditor{}, newGroupEditor(reader, batch, serials)
 		for i, multihash := range multihashes {
 			if serials[i] = serials[firstIndexes[i]]; serials[i] == 0 {
 				serials[i] = next
@@ -125,7 +125,12 @@ func (c *Catalog) removeItems(s scope, multihashes [][]byte, onItem func(*kv.Bat
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
-		cursors, bitmaps, groups := getCursors(reader, cursorTable), serialEditor{}, newGroupEditor(reader, batch)
+		cursors, bitmaps, groups := getCursors(reader, cursorTable), serialEditor{}, newGroupEditor(reader, batch, serials)
+		hasConversions := false
+		for range kv.ScanPrefix(reader, conversionTable.newKey()) {
+			hasConversions = true
+			break
+		}
 		for i, serial := range serials {
 			if serial != 0 && firstIndexes[i] == i && groups.removeItem(serial, s) {
 				difference--
@@ -133,7 +138,9 @@ func (c *Catalog) removeItems(s scope, multihashes [][]byte, onItem func(*kv.Bat
 				batch.Delete(newItemKey(serial))
 				bitmaps.setPresence(reader, serial, false)
 				cursors.recordRemoval(batch, multihashes[i], serial)
-				removeConversions(reader, batch, serial)
+				if hasConversions {
+					removeConversions(reader, batch, serial)
+				}
 				onItem(batch, store.Provided{Multihash: multihashes[i], Serial: serial})
 			}
 		}

@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -18,6 +19,14 @@ const (
 	groupItemTable table = 'G'
 	// groupSizeTable counts those rows for each name.
 	groupSizeTable table = 'N'
+)
+
+const (
+	membershipNameOffset = 1 + 8
+	// maxLoadedNameCount bounds the work for a block that many groups share.
+	maxLoadedNameCount = 8
+	// maxSkippedRowCount rows take about as long as a seek.
+	maxSkippedRowCount = 32
 )
 
 // scope is the groups that an edit applies to.
@@ -37,12 +46,46 @@ func newGroupItemKey(name string, serial uint64) []byte {
 	return binary.BigEndian.AppendUint64(newGroupPrefix(name), serial)
 }
 
-// listMemberships returns up to maxCount names, or all if that is negative.
-func listMemberships(reader kv.Reader, serial uint64, maxCount int) (names []string) {
+// GetCatalogTableEnd is GetTableGroupEnd for a catalog. The rows of memberships are so small that their files
+// have filters which no cache holds, and each Get in such a file would read its filter. So they are only scanned.
+func GetCatalogTableEnd(key []byte) []byte {
+	if len(key) == 0 || table(key[0]) <= membershipTable {
+		return (membershipTable + 1).newKey()
+	}
+	return nil
+}
+
+// listMemberships returns the names of one serial in ascending order.
+func listMemberships(reader kv.Reader, serial uint64) (names []string) {
 	prefix := newMembershipKey(serial, "")
 	for key := range kv.ScanPrefix(reader, prefix) {
-		if names = append(names, string(key[len(prefix):])); len(names) == maxCount {
-			break
+		names = append(names, string(key[len(prefix):]))
+	}
+	return names
+}
+
+// loadMemberships returns up to maxLoadedNameCount names of each of serials. Nearby serials share a seek.
+func loadMemberships(reader kv.Reader, serials []uint64) map[uint64][]string {
+	names, end := map[uint64][]string{}, (membershipTable + 1).newKey()
+	remaining := slices.Compact(slices.Sorted(slices.Values(serials)))
+	remaining = slices.DeleteFunc(remaining, func(serial uint64) bool { return serial == 0 })
+	for needsSeek := true; needsSeek && len(remaining) > 0; {
+		skippedCount := 0
+		needsSeek = false
+		for key := range reader.Scan(newMembershipKey(remaining[0], ""), end) {
+			serial := decodeNumberKey(reader, key[:min(len(key), membershipNameOffset)])
+			for len(remaining) > 0 && (remaining[0] < serial || len(names[remaining[0]]) == maxLoadedNameCount) {
+				remaining = remaining[1:]
+			}
+			if len(remaining) == 0 || reader.Err() != nil {
+				break
+			}
+			if remaining[0] == serial {
+				names[serial], skippedCount = append(names[serial], string(key[membershipNameOffset:])), 0
+			} else if skippedCount++; skippedCount > maxSkippedRowCount {
+				needsSeek = true
+				break
+			}
 		}
 	}
 	return names
@@ -52,32 +95,26 @@ func listMemberships(reader kv.Reader, serial uint64, maxCount int) (names []str
 type groupEditor struct {
 	reader kv.Reader
 	batch  *kv.Batch
-	// hasRows is false if membershipTable is empty.
-	hasRows bool
+	// memberships is from loadMemberships.
+	memberships map[uint64][]string
 	// sizes has the new size of each changed group, and names their order.
 	sizes map[string]uint64
 	names []string
 }
 
-func newGroupEditor(reader kv.Reader, batch *kv.Batch) *groupEditor {
-	e := &groupEditor{reader: reader, batch: batch, sizes: map[string]uint64{}}
-	for range kv.ScanPrefix(reader, membershipTable.newKey()) {
-		e.hasRows = true
-		break
-	}
-	return e
+// newGroupEditor takes the serials of the existing items that the update concerns, and zeros.
+func newGroupEditor(reader kv.Reader, batch *kv.Batch, serials []uint64) *groupEditor {
+	return &groupEditor{reader: reader, batch: batch, memberships: loadMemberships(reader, serials), sizes: map[string]uint64{}}
 }
 
 func (e *groupEditor) hasMembership(serial uint64, name string) bool {
-	_, exists := e.reader.Get(newMembershipKey(serial, name))
-	return exists
-}
-
-func (e *groupEditor) listNames(serial uint64, maxCount int) []string {
-	if !e.hasRows {
-		return nil
+	if names := e.memberships[serial]; len(names) < maxLoadedNameCount {
+		return slices.Contains(names, name)
 	}
-	return listMemberships(e.reader, serial, maxCount)
+	for range e.reader.Scan(newMembershipKey(serial, name), newMembershipKey(serial, name+"\x00")) {
+		return true
+	}
+	return false
 }
 
 func (e *groupEditor) setMembership(serial uint64, name string, isMember bool) {
@@ -105,7 +142,7 @@ func (e *groupEditor) addItem(serial uint64, name string, isNew bool) {
 		}
 		return
 	}
-	switch hasNames := len(e.listNames(serial, 1)) > 0; {
+	switch hasNames := len(e.memberships[serial]) > 0; {
 	case hasNames && !e.hasMembership(serial, name):
 		e.setMembership(serial, name, true)
 	case !hasNames && name != "":
@@ -116,13 +153,16 @@ func (e *groupEditor) addItem(serial uint64, name string, isNew bool) {
 
 // removeItem takes the item with serial out of the groups of s, and reports whether it is in none afterwards.
 func (e *groupEditor) removeItem(serial uint64, s scope) (isLast bool) {
+	names := e.memberships[serial]
 	if s.isAll {
-		for _, name := range e.listNames(serial, -1) {
+		if len(names) == maxLoadedNameCount {
+			names = listMemberships(e.reader, serial)
+		}
+		for _, name := range names {
 			e.setMembership(serial, name, false)
 		}
 		return true
 	}
-	names := e.listNames(serial, 2)
 	if len(names) == 0 || !e.hasMembership(serial, s.name) {
 		return len(names) == 0 && s.name == ""
 	}
@@ -172,7 +212,7 @@ func (c *Catalog) GetGroupNames(multihashes [][]byte) (names [][]string, err err
 			if serial == 0 {
 				continue
 			}
-			if names[i] = listMemberships(reader, serial, -1); names[i] == nil {
+			if names[i] = listMemberships(reader, serial); names[i] == nil {
 				names[i] = []string{""}
 			}
 		}
@@ -199,7 +239,7 @@ func (c *Catalog) ListGroup(name string, minSerial uint64, maxCount int) (multih
 	})
 	if err == nil && len(stale) > 0 {
 		err = c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-			groups := newGroupEditor(reader, batch)
+			groups := newGroupEditor(reader, batch, stale)
 			for _, serial := range stale {
 				groups.removeItem(serial, scope{isAll: true})
 			}

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -100,6 +101,32 @@ func TestGroupsMatchModel(t *testing.T) {
 			}
 			model.compare(t, catalog, names[1:])
 		}
+	})
+}
+
+func TestBlockInManyGroupsStaysUntilTheLast(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, b backend) {
+		catalog, model, multihashes := b.newCatalogOpener(t)(), groupModel{}, newMultihashes(1, 2, 3)
+		var names []string
+		for index := range 100 {
+			names = append(names, fmt.Sprintf("%03d", index))
+			for attempt := range 2 {
+				_, err := catalog.GetGroup(names[index]).Add(multihashes, uint64(10*index+5*attempt+1), nil)
+				storetest.RequireNoError(t, err)
+			}
+		}
+		for index, name := range slices.Backward(names) {
+			// The second removal has nothing to do, and the rows of the middle item lie between the others'.
+			for attempt := range 2 {
+				count, err := catalog.GetGroup(name).Withdraw([][]byte{multihashes[0], multihashes[2]}, 0)
+				if isLast := index == 0 && attempt == 0; err != nil || (count == 2) != isLast || (count == 0) == isLast {
+					t.Fatalf("the withdrawal from group %s = %d, %v", name, count, err)
+				}
+			}
+		}
+		_, err := catalog.Remove(multihashes[1:2])
+		storetest.RequireNoError(t, err)
+		model.compare(t, catalog, nil)
 	})
 }
 

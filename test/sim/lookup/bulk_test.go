@@ -127,6 +127,24 @@ func TestBulkLookupHidesWithdrawnRecordsAndLeavesLongListsOpen(t *testing.T) {
 	n.ExpectBulkOutcome(n.NewClient, popular, "")
 }
 
+func TestBulkLookupDropsAForgedClaimAmongValidOnes(t *testing.T) {
+	n := simtest.NewSettledNetwork(t, 20)
+	contents := n.Store(n.OldClient, 20)
+	n.Run(time.Second)
+	forged := n.GetServers()[0].GetRecords(simtest.OldVersion, contents[7])
+	forged[0].Entry.Claim.Signature[3]++
+	for _, server := range n.GetServers() {
+		if err := server.Peer.GetHolder(simtest.OldVersion).Records.Replace(forged); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for index, result := range n.FindBulk(n.NewClient, contents) {
+		if isFound := result != nil && result.Outcome == lookup.Found; isFound != (index != 7) {
+			t.Errorf("the result at index %d is %+v, expected all but index 7 to be found", index, result)
+		}
+	}
+}
+
 func TestBulkLookupFollowsNewViews(t *testing.T) {
 	n := simtest.NewNetwork(t, 30, 0)
 	stored, absent := n.Store(n.OldClient, 200), n.NewContents(200)
