@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -238,7 +239,7 @@ func (p *pull) sendNextRound() {
 	if p.roundCount == 1 {
 		offload = p.Budget.OffloadFirst
 	}
-	offload(func() { r = newRound(&local, ranges) }, func() { p.send(r) })
+	offload(replica.ClassCopy, func() { r = newRound(&local, ranges) }, func() { p.send(r) })
 }
 
 func (p *pull) send(r round) {
@@ -380,7 +381,7 @@ func (p *pull) mergePage(reply *wire.PullFilterReply) {
 		return
 	}
 	var err error
-	p.Budget.Offload(func() {
+	p.Budget.Offload(replica.ClassCopy, func() {
 		if reply.FullUntil > filter.GetFullUntil() {
 			err = filter.MarkFull(reply.FullUntil)
 		}

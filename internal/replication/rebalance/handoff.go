@@ -63,7 +63,7 @@ func (t *transfer) visitNextRegion() {
 		position, exists = goal.First(), true
 	}
 	local := rb.reconciler.NewSelection(t.remaining, rb.Router.GetRetentionCutoff())
-	rb.Budget.Offload(func() {
+	rb.Budget.Offload(replica.ClassUpkeep, func() {
 		if !exists {
 			// A failed scan only postpones the handoff; repair reports the error.
 			_ = local.Scan(record.Range{}, func(r *record.Record) bool {

@@ -224,7 +224,7 @@ func (rb *Rebalancer) finishRepair() {
 	maps.DeleteFunc(rb.repair.sessions, func(_ identity.PeerID, s *reconcile.Session) bool { return s.HasEnded })
 	cutoff := rb.Router.GetRetentionCutoff()
 	var err error
-	rb.Budget.Offload(func() { err = cmp.Or(rb.Records.Expire(cutoff), rb.Records.GetFilter().Expire(cutoff)) }, func() {
+	rb.Budget.Offload(replica.ClassUpkeep, func() { err = cmp.Or(rb.Records.Expire(cutoff), rb.Records.GetFilter().Expire(cutoff)) }, func() {
 		if err != nil {
 			rb.Logger.Error("cannot remove expired records", "keyspace", rb.Version, "error", err)
 		}

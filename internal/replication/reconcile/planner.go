@@ -1,6 +1,9 @@
 package reconcile
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // planner plans the next rounds of all waiting sessions in one piece of offloaded work.
 // Each plan must see the locks of those before it, and on a busy server a plan waits
@@ -36,10 +39,11 @@ func (rc *Reconciler) startPlans() {
 	if rc.planner.isRunning || len(rc.planner.queue) == 0 {
 		return
 	}
+	slices.SortStableFunc(rc.planner.queue, func(a, b *plan) int { return cmp.Compare(b.session.getClass(), a.session.getClass()) })
 	count := min(len(rc.planner.queue), maxDownloadLoad/maxRoundLoad)
 	plans, locks := rc.planner.queue[:count], slices.Clone(rc.downloads.locks.held)
 	rc.planner = planner{queue: slices.Clone(rc.planner.queue[count:]), isRunning: true}
-	rc.queueScan(func() error {
+	rc.queueScan(plans[0].session.getClass(), func() error {
 		for _, p := range plans {
 			p.unlocked, p.locked = p.session.selectUnlocked(locks)
 			p.err = p.round.plan(p.session, p.unlocked)

@@ -105,7 +105,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 		}
 	}
 	if len(verified) < len(doubted) {
-		s.Budget.Offload(verify, func() { s.storePage(pulled, doubted[len(verified):], done) })
+		s.Budget.Offload(s.getClass(), verify, func() { s.storePage(pulled, doubted[len(verified):], done) })
 		return
 	}
 	writer := store.RepairWriter

@@ -68,7 +68,14 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	snapshot, local := rc.Member.NewSnapshot(), rc.NewSelection(listableKeys, request.Cutoff)
 	validator := replica.NewValidator(rc.Router, rc.Scheme)
 	var err error
-	rc.Budget.OffloadRequest(func() {
+	offload := rc.Budget.OffloadRequest
+	if len(request.Parts)+len(request.InvalidEntries) == 0 && request.Selection == nil { // a probe reads no store
+		offload = func(work, done func()) {
+			work()
+			done()
+		}
+	}
+	offload(func() {
 		if err = local.deleteNamed(request.InvalidEntries, validator); err == nil {
 			err = rc.answerParts(local, request, reply)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -220,14 +221,14 @@ func (s Selection) splitByCount(whole record.Range, partSize, partCount int) (bo
 func (rc *Reconciler) CountRecords(keys keyspace.Set, done func(count int, err error)) {
 	counted := Selection{records: rc.Records, Keys: keys, cutoff: rc.Router.GetRetentionCutoff()}
 	var digest wire.Digest
-	rc.queueScan(func() (err error) {
+	rc.queueScan(replica.ClassUpkeep, func() (err error) {
 		digest, err = counted.computeDigest(record.Range{}, newNamer(0))
 		return err
 	}, func(err error) { done(digest.Entries.Count, err) })
 }
 
 // queueScan offloads work, which scans the index, as a step of the budget.
-func (rc *Reconciler) queueScan(work func() error, done func(error)) {
+func (rc *Reconciler) queueScan(class replica.Class, work func() error, done func(error)) {
 	var err error
-	rc.Budget.Offload(func() { err = work() }, func() { done(err) })
+	rc.Budget.Offload(class, func() { err = work() }, func() { done(err) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
@@ -155,11 +156,12 @@ func (s *Session) Start(done func(Outcome)) {
 	s.done, s.Outcome.IsAcknowledged, s.StartTime = done, true, s.Router.Uptime()
 	s.bounds, s.salt = record.NewPrefixRange(s.Local.Keys.GetEnclosingPrefix()), s.Router.Random().Uint64()
 	first := s.newRound()
+	if s.IsProbe && !s.IsSkippedIfEmpty { // it scans nothing, so it does not wait for the budget
+		s.sendRound(first)
+		return
+	}
 	var err error
-	s.Budget.OffloadFirst(func() {
-		if s.IsProbe && !s.IsSkippedIfEmpty {
-			return
-		}
+	s.Budget.OffloadFirst(s.getClass(), func() {
 		var digest wire.Digest
 		digest, err = s.Local.computeDigest(s.bounds, first.namer)
 		first.addDigest(difference{bounds: s.bounds}, digest, sketch.MinCellCount)
@@ -174,6 +176,16 @@ func (s *Session) Start(done func(Outcome)) {
 			s.sendRound(first)
 		}
 	})
+}
+
+func (s *Session) getClass() replica.Class {
+	switch {
+	case s.HasPriority:
+		return replica.ClassVerification
+	case s.purpose == wire.PurposeCatchUp || s.Member.HasLeft(): // a departure has a timeout
+		return replica.ClassCopy
+	}
+	return replica.ClassUpkeep
 }
 
 func (s *Session) finish(err error) {
@@ -194,7 +206,7 @@ func (s *Session) finish(err error) {
 // offload runs work, and then next unless work has failed.
 func (s *Session) offload(work func() error, next func()) {
 	var err error
-	s.Budget.Offload(func() { err = work() }, func() {
+	s.Budget.Offload(s.getClass(), func() { err = work() }, func() {
 		if s.proceed(err) {
 			next()
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -224,6 +225,15 @@ func (c *confirmation) newStatement(keys keyspace.Set) statement {
 	return statement{keys, local.digest, slices.Clone(local.symbols), indexes}
 }
 
+// getTimeout is short, unless this server lacks the CPU time to verify the page instead.
+func (c *confirmation) getTimeout() time.Duration {
+	s := c.session
+	if s.Budget.HasLateReads() {
+		return s.Router.Network.RequestTimeout
+	}
+	return max(s.Router.Network.RequestTimeout/witnessTimeoutDivisor, 2*s.Router.GetHedgeDelay())
+}
+
 // askWitness counts the entries of stated that w shows, and passes done their number.
 // If a sketch of the minimal size does not decode, it asks once for a larger one.
 func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, done func(confirmedCount int)) {
@@ -249,7 +259,7 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 		done(confirmedCount)
 	}
 	s.traffic.addMessage(&request)
-	host.Call(s.Router, w.endpoint, &request, s.Router.Network.RequestTimeout/witnessTimeoutDivisor, func(reply *wire.ReconcileReply, err error) {
+	host.Call(s.Router, w.endpoint, &request, c.getTimeout(), func(reply *wire.ReconcileReply, err error) {
 		if err != nil {
 			done(0)
 			return
@@ -274,7 +284,7 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 		}
 		var decoded *sketch.Difference
 		var estimatedCount int
-		s.Budget.Offload(func() { decoded, estimatedCount = reported.Sketch.Subtract(stated.symbols) }, func() {
+		s.Budget.Offload(s.getClass(), func() { decoded, estimatedCount = reported.Sketch.Subtract(stated.symbols) }, func() {
 			switch neededCount := sketch.GetCellCount(maxRemoteCount, estimatedCount*3/2); {
 			case decoded != nil:
 				confirm(decoded.LocalOnly, true)

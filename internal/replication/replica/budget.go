@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -15,10 +16,26 @@ const (
 	delayProbeTime = 2 * time.Millisecond
 	// maxCheckInterval is how soon waiting steps notice that reads are prompt again.
 	maxCheckInterval = 400 * time.Millisecond
-	// maxPassedCount is the steps that may pass a waiting one of lower priority, so that none starves.
-	maxPassedCount = 7
+	// maxPassedCount is the turns that may pass a waiting step for each rank by which they are higher, so that none starves.
+	maxPassedCount = 3
 	// maxLimitedShare is the share below which work for which nobody waits is postponed.
 	maxLimitedShare = 1.0 / 8
+	// While reads are late, one worker runs up to maxTurnStepCount steps, until it has taken maxTurnDuration. On
+	// a saturated core each hand-off waits for tens of milliseconds and is charged, where most steps take under one.
+	maxTurnStepCount, maxTurnDuration = 32, 4 * time.Millisecond
+)
+
+// Class orders the steps of one keyspace. A higher one goes first.
+type Class uint8
+
+const (
+	// ClassUpkeep is repair, spreads, handoff and expiry.
+	ClassUpkeep Class = iota
+	// ClassCopy gains coverage.
+	ClassCopy
+	// ClassVerification regains withheld coverage. It moves few records, and the copies of other servers wait for it.
+	ClassVerification
+	classCount
 )
 
 // Scheduler paces the background work of a server in all its keyspaces: bulk writes, copies, verification,
@@ -41,8 +58,8 @@ type Budget struct {
 	*Scheduler
 	// IsUrgent reports whether lookups wait for this keyspace's copy or verification.
 	IsUrgent func() bool
-	// firstSteps and laterSteps wait, in order.
-	firstSteps, laterSteps []step
+	// queues has the waiting steps, in ascending order of priority: for each class, the first steps of sessions and then the later ones.
+	queues [2 * classCount][]step
 }
 
 type step struct {
@@ -69,15 +86,16 @@ func (s *Scheduler) AddKeyspace() *Budget {
 func (s *Scheduler) AddReadDelay(delay time.Duration) { s.budget.AddReadDelay(delay, s.host.Uptime()) }
 
 // Offload is host.Host.Offload for a step of work that this server has initiated. It starts as the budget allows.
-func (b *Budget) Offload(work, done func()) {
-	b.laterSteps = append(b.laterSteps, step{work, done, b.takenCount})
-	b.startSteps()
+func (b *Budget) Offload(class Class, work, done func()) { b.addStep(&b.queues[2*class+1], work, done) }
+
+// OffloadFirst is Offload for the first step of a session, which yields to the sessions of its class that have begun.
+// A catch-up starts dozens at once. In turns, all would end late, and find the same differences.
+func (b *Budget) OffloadFirst(class Class, work, done func()) {
+	b.addStep(&b.queues[2*class], work, done)
 }
 
-// OffloadFirst is Offload for the first step of a session, which yields to the sessions that have begun.
-// A catch-up starts dozens at once. In turns, all would end late, and find the same differences.
-func (b *Budget) OffloadFirst(work, done func()) {
-	b.firstSteps = append(b.firstSteps, step{work, done, b.takenCount})
+func (b *Budget) addStep(queue *[]step, work, done func()) {
+	*queue = append(*queue, step{work, done, b.takenCount})
 	b.startSteps()
 }
 
@@ -86,12 +104,13 @@ func (s *Scheduler) selectQueue(now time.Duration) (selected *[]step) {
 	isUrgent, hasLateReads, highestPriority := false, s.budget.HasLateReads(now), 0
 	for _, b := range s.keyspaces {
 		isKeyspaceUrgent := hasLateReads && b.IsUrgent()
-		for rank, queue := range [...]*[]step{&b.firstSteps, &b.laterSteps} {
+		for rank := range b.queues {
+			queue := &b.queues[rank]
 			if len(*queue) == 0 {
 				continue
 			}
 			if isKeyspaceUrgent {
-				rank += 2
+				rank += len(b.queues)
 			}
 			if priority := 1 + rank*maxPassedCount + s.takenCount - (*queue)[0].takenCount; priority > highestPriority {
 				selected, highestPriority = queue, priority
@@ -114,17 +133,48 @@ func (s *Scheduler) startSteps() {
 			s.probeDelay()
 			return
 		}
-		next := (*queue)[0]
-		s.runningCount, s.takenCount = s.runningCount+1, s.takenCount+1
-		if (*queue)[0], *queue = (step{}), (*queue)[1:]; len(*queue) > 0 {
+		stepCount := 1
+		if s.budget.HasLateReads(now) {
+			stepCount = min(len(*queue), maxTurnStepCount)
+		}
+		s.startTurn(queue, stepCount)
+	}
+}
+
+// startTurn runs up to stepCount steps of queue in one piece of offloaded work, and puts the others back.
+func (s *Scheduler) startTurn(queue *[]step, stepCount int) {
+	steps, doneCount, startTime := slices.Clone((*queue)[:stepCount]), 0, s.host.Uptime()
+	clear((*queue)[:stepCount])
+	*queue, s.runningCount, s.takenCount = (*queue)[stepCount:], s.runningCount+1, s.takenCount+1
+	markFirst := func() {
+		if len(*queue) > 0 {
 			(*queue)[0].takenCount = s.takenCount
 		}
-		s.OffloadRequest(next.work, func() {
-			endTime := s.host.Uptime()
-			s.runningCount, s.startTime = s.runningCount-1, endTime+s.budget.GetMaxPause(endTime-now, endTime)
-			next.done()
-			s.startSteps()
-		})
+	}
+	markFirst()
+	s.OffloadRequest(func() { doneCount = s.runSteps(steps) }, func() {
+		endTime := s.host.Uptime()
+		s.runningCount, s.startTime = s.runningCount-1, endTime+s.budget.GetMaxPause(endTime-startTime, endTime)
+		if doneCount < len(steps) {
+			*queue = slices.Concat(steps[doneCount:], *queue)
+			markFirst()
+		}
+		for _, finished := range steps[:doneCount] {
+			finished.done()
+		}
+		s.startSteps()
+	})
+}
+
+// runSteps returns how many of the first steps it has run. A virtual clock stands still
+// during work, and its host charges each offload as one step, so that gets only one.
+func (s *Scheduler) runSteps(steps []step) (doneCount int) {
+	for startTime := s.host.Uptime(); ; {
+		steps[doneCount].work()
+		doneCount++
+		if duration := s.host.Uptime() - startTime; doneCount == len(steps) || duration == 0 || duration >= maxTurnDuration {
+			return doneCount
+		}
 	}
 }
 
@@ -154,6 +204,9 @@ func (s *Scheduler) probeDelay() {
 
 // GetPause returns the pause that a reply asks of its caller. It is 0 while reads are prompt.
 func (s *Scheduler) GetPause() wire.Pause { return wire.NewPause(s.budget.GetPause(s.host.Uptime())) }
+
+// HasLateReads reports whether the budget limits work that is not urgent.
+func (s *Scheduler) HasLateReads() bool { return s.budget.HasLateReads(s.host.Uptime()) }
 
 // IsLimited reports whether reads are late, so that work for which nobody waits should be postponed.
 func (s *Scheduler) IsLimited() bool { return s.budget.GetShare(s.host.Uptime()) < maxLimitedShare }
