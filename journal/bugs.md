@@ -234,7 +234,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |
 | [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |
 | [230](bug-230-bridges-displace-the-routed-address.md) | container bridges displaced a host's only reachable address | fixed |
-| [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | partly fixed; the rest tried and failed |
+| [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | fixed |
 | [232](bug-232-unresolved-neighbors-fill-the-send-buffer.md) | packets for powered-off hosts filled the send buffer | fixed |
 | [233](bug-233-leader-losses-add-suspects.md) | servers that crashed with the leader joined an earlier hold | fixed |
 | [234](bug-234-filtered-stream-keeps-former-addresses.md) | a filtered stream ended with a provider's former addresses, unmarked | fixed |
