@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -19,8 +20,8 @@ type networkModel struct {
 	latencies    []time.Duration
 }
 
-func newNetworkModel(callerCount int, serviceTime time.Duration) *networkModel {
-	m := &networkModel{random: rand.New(rand.NewPCG(1, 2)), serviceTime: serviceTime}
+func newNetworkModel(seed uint64, callerCount int, serviceTime time.Duration) *networkModel {
+	m := &networkModel{random: rand.New(rand.NewPCG(seed, 2)), serviceTime: serviceTime}
 	for range callerCount {
 		m.limiters = append(m.limiters, &Limiter{Clock: func() time.Duration { return m.now }})
 	}
@@ -74,8 +75,18 @@ func (m *networkModel) offerLoad(loadFactor float64, duration time.Duration) {
 
 // One operation of each caller is a second of work, so no limit of 1 or more would do.
 func TestManyLimitersKeepASharedQueueShort(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", 1+seed), func(t *testing.T) {
+			t.Parallel()
+			expectShortSharedQueue(t, 1+seed)
+		})
+	}
+}
+
+func expectShortSharedQueue(t *testing.T, seed uint64) {
+	t.Helper()
 	for _, loadFactor := range []float64{3, 10} {
-		m := newNetworkModel(1000, time.Millisecond)
+		m := newNetworkModel(seed, 1000, time.Millisecond)
 		if m.offerLoad(0.7, 20*time.Second); m.refusedCount > 0 {
 			t.Errorf("%d operations were refused at 70%% of the capacity", m.refusedCount)
 		}
@@ -92,7 +103,7 @@ func TestManyLimitersKeepASharedQueueShort(t *testing.T) {
 
 func TestLimiterRefusesNoWorkerOfAPool(t *testing.T) {
 	for _, workerCount := range []int{4, 35, 500} {
-		m := newNetworkModel(1, 100*time.Millisecond)
+		m := newNetworkModel(1, 1, 100*time.Millisecond)
 		var runWorker func()
 		runWorker = func() { m.submitOperation(m.limiters[0], runWorker) }
 		for range workerCount {

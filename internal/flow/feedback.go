@@ -33,6 +33,8 @@ type feedback struct {
 	replyCount, thresholdCount float64
 	// saturationEnd is until when some servers count as saturated.
 	saturationEnd time.Duration
+	// sheddingEnd is saturationMemory after the last threshold that refuses a priority.
+	sheddingEnd time.Duration
 }
 
 // addReply weighs a sample by elapsed, the time since the last one. An operation's first
@@ -45,6 +47,9 @@ func (f *feedback) addReply(queueDelay time.Duration, threshold Threshold, reply
 	}
 	if f.saturatedShare *= 1 - weight; threshold > 0 {
 		f.saturatedShare += weight
+	}
+	if threshold > Saturated {
+		f.sheddingEnd = now + saturationMemory
 	}
 	f.queueDelay += time.Duration(max(weight, minDelayWeight) * float64(min(queueDelay, maxDelaySample)-f.queueDelay))
 	decay := math.Exp2(-float64(elapsed) / float64(countHalfLife))

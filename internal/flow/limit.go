@@ -22,6 +22,8 @@ const (
 	// A refusal counts as refusalWeight replies with refusalDelay, since two stop a lookup.
 	refusalWeight = repliesPerOperation / 2
 	refusalDelay  = 3 * LateDelay
+	// longQueueDelay is above the peaks of a steady overload.
+	longQueueDelay = 5 * LateDelay / 2
 )
 
 // AddReply records how long a call spent in queues, and the threshold that its server named.
@@ -106,7 +108,8 @@ func (l *Limiter) awaitFirstReply(now time.Duration) {
 
 func (l *Limiter) setLimit(limit float64) {
 	minLimit := float64(smallLimit)
-	if l.IsOverloaded() || l.hasSaturatedMajority() {
+	// A caller that refuses nothing would queue more than the servers do, unless those refuse reads or have long queues.
+	if l.IsOverloaded() || l.hasSaturatedMajority() && (l.sampleTime < l.sheddingEnd || l.queueDelay >= longQueueDelay) {
 		minLimit = 1
 	}
 	if l.limit = min(max(limit, minLimit), maxLimit); l.IsProbingPath() {
