@@ -19,6 +19,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 ## Announces
 
 - [The sweep, renewal and flow control](announcing.md)
+- [Bulk calls of many providers](bulk-calls.md)
 - [One table for a provider's unconfirmed ids](provider-backlog.md)
 - [Leases under random withdrawals](lease-designs.md)
 - [Signed withdrawals](signed-withdrawals.md)
