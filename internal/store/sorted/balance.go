@@ -13,8 +13,13 @@ const (
 	minChunkLength = maxChunkLength * 3 / 4
 )
 
+// newChunk makes one allocation, since each costs every garbage collection a cache miss.
 func newChunk[V any]() chunk[V] {
-	return chunk[V]{make([]uint64, 0, maxChunkLength), make([]V, 0, maxChunkLength)}
+	arrays := new(struct {
+		values [maxChunkLength]V
+		keys   [maxChunkLength]uint64
+	})
+	return chunk[V]{arrays.keys[:0], arrays.values[:0]}
 }
 
 func (part *chunk[V]) setLength(length int) {
