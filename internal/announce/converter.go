@@ -30,6 +30,9 @@ const (
 	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
 	// announce of up to writer.MaxUrgentCount ids (journal/bridged-announces.md).
 	spareDelegateCount = 1
+	// disputedVoteCount replaces wire.DelegateCount in a check whose delegates disagree. More are then drawn until
+	// enough agree, which the colluding ones that misplaced the ids would often win. It is a majority of the smallest keyspace.
+	disputedVoteCount = 5
 	// conversionHedgeFactor is the hedge delays after which one more delegate is asked.
 	conversionHedgeFactor = 4
 )
@@ -252,13 +255,17 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 		if firstVote = cmp.Or(firstVote, vote); !slices.Contains(voters[vote], delegate) {
 			voters[vote] = append(voters[vote], delegate)
 		}
-		if len(voters[vote]) == wire.DelegateCount {
+		isDisputedCheck, neededCount := c.hasRandomDelegates && len(voters) > 1, wire.DelegateCount
+		if isDisputedCheck {
+			neededCount = disputedVoteCount
+		}
+		if len(voters[vote]) == neededCount {
 			for i := range items {
 				items[i].Conversion = &conversions[i]
 			}
 			finish(true)
 		}
-		return vote == firstVote
+		return vote == firstVote && !isDisputedCheck
 	}
 	timer = startPausableTimer(router, options.timeout, func() { finish(false) })
 	// activityTime is the uptime of the last request or reply.
