@@ -23,5 +23,5 @@ The cost: a stream that turns out partial may be cached for 15 s, like an empty 
 - **Off by default**, because they see every CID, which v2 exists to hide. Only `/routing/v1` uses them.
 - **The timeout is 30 s**, because routers that walk a DHT keep a stream open for long, and absence needs their end. A reply that has a record waits only 2 s more.
 - **A router that hangs** would hold each request for absent content for that time, and fill the limit of 8,192 lookups at 273 a second. So each router has 1,024 requests, and fails at once beyond that.
-- **IPNS records are validated** with boxo's `ipns`. Passing on the first record would let a stale or faulty router hide a newer one, and the cache lifetime needs the signed validity. With its dependencies, that added 2.8 MB to the binary of 44 MB, and 0.1 MB to the heap at the start.
+- **IPNS records are verified.** Passing on the first record would let a stale or faulty router hide a newer one, and the cache lifetime needs the signed validity. The first version used boxo's `ipns`, which linked libp2p and its logger into both binaries, 2.8 MB, against a rule that a test enforces. The verifier now uses the libraries for protobuf, DAG-CBOR and the four key types directly, and a test and a fuzz target compare it with boxo.
 - boxo's routing client was not used: it discards the headers that bound a cache lifetime, and ignores a malformed JSON list.

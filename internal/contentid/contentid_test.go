@@ -88,6 +88,7 @@ func TestListVariantsEqualTheCleanList(t *testing.T) {
 		"ipfs add":          "added " + cidV1 + " my photo.jpg\nadded " + otherCID,
 		"RPC API":           `{"Ref":"` + cidV1 + `","Err":""}` + "\n" + `{"Name": "#1", "Hash": "` + otherCID + `"}`,
 		"CSV with a header": "name,CID\n\"a, #1\"," + cidV1 + "\n" + cidV0 + "," + otherCID,
+		"Excel's separator": "sep=;\r\nname;cid\r\na;" + cidV1 + "\r\nb;" + otherCID,
 		"TSV with a header": "cid\tsize\n" + cidV1 + "\t1\n" + otherCID + "\t",
 		"gateway URLs":      "https://gateway.ipfs.example/ipfs/" + cidV1 + "/?download=true\nhttp://" + otherCID + ".ipfs.localhost:8080/",
 		"file names":        "ipfs://" + cidV1 + "?filename=a/b.txt\n/ipfs/" + otherCID + "?filename=c",
@@ -110,6 +111,12 @@ func TestListContinuesAfterBadLines(t *testing.T) {
 		if !errors.Is(errs[i], ErrInvalid) || !strings.HasPrefix(errs[i].Error(), expected) {
 			t.Errorf("error = %v, expected ErrInvalid with prefix %q", errs[i], expected)
 		}
+	}
+}
+
+func TestTitleAboveAHeaderIsOneBadLine(t *testing.T) {
+	if ids, errs := readAll(strings.NewReader("My pins\n\nname,cid\na," + cidV1)); !slices.Equal(ids, []string{cidV1}) || len(errs) != 1 {
+		t.Errorf("got %v and errors %v, expected the row and one bad line", ids, errs)
 	}
 }
 

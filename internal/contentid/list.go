@@ -18,6 +18,8 @@ const (
 	// maxLineLength bounds the memory for a file that is not a list.
 	maxLineLength  = 1 << 16
 	readBufferSize = 32 << 10
+	// maxHeaderLineNumber leaves room for a title above a header.
+	maxHeaderLineNumber = 10
 )
 
 // ReadList streams the CIDs of a CAR file, a UTF-8 list, or a UTF-16 one with a byte order mark.
@@ -38,7 +40,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 		}
 		decoded := transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 		reader := lineReader{input: bufio.NewReader(decoded)}
-		extract, isFirst := extractCID, true
+		extract, expectsHeader := extractCID, true
 		for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
 			line, err := reader.readLine()
 			if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
@@ -51,10 +53,13 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
 				continue
 			}
-			if isFirst {
-				isFirst = false
+			// A title above the header is a bad line, since it could be the message of a failed command.
+			if expectsHeader && len(line) == len("sep=,") && strings.HasPrefix(line, "sep=") {
+				continue
+			}
+			if expectsHeader {
 				if header := parseHeader(line); header != nil {
-					extract = header.extractCID
+					extract, expectsHeader = header.extractCID, false
 					continue
 				}
 			}
@@ -62,7 +67,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if text, err = extract(line, text); err == nil {
 				id, err = Parse(text)
 			}
-			if errors.Is(err, errEmptyInline) {
+			if expectsHeader = expectsHeader && err != nil && lineNumber < maxHeaderLineNumber; errors.Is(err, errEmptyInline) {
 				continue
 			}
 			if err != nil {

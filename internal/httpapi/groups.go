@@ -19,7 +19,7 @@ import (
 // parameter of the other paths, and replace the whole catalog.
 const (
 	groupPath         = "/api/v1/group"
-	groupWithdrawPath = "/api/v1/group/withdraw"
+	groupWithdrawPath = groupPath + "/withdraw"
 	groupsPath        = "/api/v1/groups"
 )
 

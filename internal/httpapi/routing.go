@@ -2,11 +2,9 @@ package httpapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
@@ -127,18 +125,8 @@ func (a *api) findPeer(ctx context.Context, key []byte, options lookup.Options, 
 
 // parsePeerKey returns the multihash of a libp2p peer id of any key type.
 func parsePeerKey(text string) (key multihash.Multihash, err error) {
-	switch {
-	case len(text) > contentid.MaxTextLength:
-	case strings.HasPrefix(text, "1") || strings.HasPrefix(text, "Qm"):
-		key, err = multihash.FromB58String(text)
-	default:
-		var id cid.Cid
-		if id, err = cid.Decode(text); err == nil && id.Type() == cid.Libp2pKey {
-			key = id.Hash()
-		}
-	}
-	if cmp.Or(err, contentid.ValidateMultihash(key)) != nil {
-		return nil, newError(http.StatusUnprocessableEntity, "invalid peer id %.120q, expected a base58 multihash or a CIDv1 with the libp2p-key codec", text)
+	if key, err = contentid.ParsePeerID(text); err != nil {
+		return nil, newError(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return key, nil
 }

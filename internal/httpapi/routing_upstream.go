@@ -136,7 +136,7 @@ func (a *api) getIPNS(w http.ResponseWriter, r *http.Request) {
 
 func (a *api) putIPNS(w http.ResponseWriter, r *http.Request) {
 	jsonHandler(func(r *http.Request) (any, error) {
-		record, err := io.ReadAll(io.LimitReader(r.Body, int64(upstream.MaxIPNSSize)+1))
+		record, err := io.ReadAll(io.LimitReader(r.Body, upstream.MaxIPNSSize+1))
 		if err != nil {
 			return nil, newError(http.StatusBadRequest, "invalid request body: %v", err)
 		}

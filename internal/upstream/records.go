@@ -11,8 +11,9 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/wayfern/wayfern/internal/contentid"
 )
 
 const (
@@ -136,11 +137,11 @@ func decodeRecord(encoded json.RawMessage) (record Record, isKnown bool, err err
 		Addrs, Protocols []string
 	}
 	err = errors.Join(json.Unmarshal(encoded, &fields), json.Unmarshal(encoded, &record.Fields))
-	id, idErr := peer.Decode(fields.ID)
+	id, idErr := contentid.ParsePeerID(fields.ID)
 	if err != nil || idErr != nil {
 		return record, true, errMalformed
 	}
-	if record.PeerID, record.Protocols = []byte(id), fields.Protocols; schema.Schema == "bitswap" {
+	if record.PeerID, record.Protocols = id, fields.Protocols; schema.Schema == "bitswap" {
 		record.Protocols = []string{cmp.Or(fields.Protocol, "transport-bitswap")}
 	}
 	for _, text := range fields.Addrs {
