@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -150,6 +151,7 @@ func (d *daemon) runCoordinator(ctx context.Context) error {
 type closableProcess interface {
 	httpapi.Process
 	SurveyKeyspaces(context.Context) (survey.Result, error)
+	GetActivityMetrics() prometheus.Gatherer
 	Close() error
 }
 
@@ -166,7 +168,7 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 		defer stopTokenSocket()
 	}
 	d.api.SystemMetrics = d.newSystemMetrics()
-	recorder := statuspage.NewRecorder(process.Registry())
+	recorder := statuspage.NewRecorder(process.GetActivityMetrics())
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	defer stopMonitors()
 	go recorder.Run(monitorContext)

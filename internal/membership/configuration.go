@@ -30,6 +30,9 @@ type Configuration struct {
 
 	chain *config.Chain
 	live  *config.Network
+	// overrides caches ConfigurationStatus.Overrides for the revision overridesSource.
+	overrides       []string
+	overridesSource *config.Revision
 	// unverifiedCount is the consecutive updates that did not verify, the last with unverifiedSequence.
 	unverifiedCount    int
 	unverifiedSequence uint64
@@ -98,9 +101,8 @@ func (c *Configuration) DescribeConflict() string {
 
 // GetStatus returns a snapshot.
 func (c *Configuration) GetStatus() ConfigurationStatus {
-	status := ConfigurationStatus{Revision: c.GetSequence(), Conflict: c.DescribeConflict()}
-	if status.Revision > 0 {
-		status.Overrides = c.chain.ListOverrides()
+	if latest := c.chain.GetRevisions().GetLatest(); latest != c.overridesSource {
+		c.overrides, c.overridesSource = c.chain.ListOverrides(), latest
 	}
-	return status
+	return ConfigurationStatus{Revision: c.GetSequence(), Overrides: c.overrides, Conflict: c.DescribeConflict()}
 }

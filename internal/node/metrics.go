@@ -78,7 +78,11 @@ func (c transportCollector) Collect(metrics chan<- prometheus.Metric) {
 }
 
 // statusCollector exports a snapshot of the peer, taken at each scrape.
-type statusCollector struct{ node *Node }
+type statusCollector struct {
+	node *Node
+	// isForActivity selects only the gauges of the provider's backlog.
+	isForActivity bool
+}
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -96,13 +100,16 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(metrics, ready, 0)
 		return
 	}
-	sendGauge(metrics, ready, convertFlag(status.IsReady))
-	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
-	sendGauge(metrics, upgradeNeeded, convertFlag(status.UpgradeNotice != nil || status.Policy.Required.Max() > c.node.versions.Max()))
 	sendGauge(metrics, providedCIDs, float64(status.ProvidedCount))
 	sendGauge(metrics, unconfirmedCIDs, float64(status.Provider.UnconfirmedCount))
 	sendGauge(metrics, peakUnconfirmed, float64(status.Provider.PeakUnconfirmedCount))
 	sendGauge(metrics, atRisk, convertFlag(status.Provider.IsAtRisk))
+	if c.isForActivity {
+		return
+	}
+	sendGauge(metrics, ready, convertFlag(status.IsReady))
+	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
+	sendGauge(metrics, upgradeNeeded, convertFlag(status.UpgradeNotice != nil || status.Policy.Required.Max() > c.node.versions.Max()))
 	sendGauge(metrics, renewalLag, status.Provider.RenewalLag.Seconds())
 	if expiry := status.Provider.EarliestExpiry; !expiry.IsZero() {
 		sendGauge(metrics, earliestExpiry, time.Until(expiry).Seconds())
@@ -154,7 +161,8 @@ func newPeerMetrics(n *Node) *peerMetrics {
 	for _, outcome := range []lookup.Outcome{lookup.Found, lookup.NotFound, lookup.Unavailable, lookup.VersionRefused} {
 		m.lookups.WithLabelValues(string(outcome))
 	}
-	n.registry.MustRegister(announces, m.lookups, m.lookupDurations, statusCollector{n})
+	n.registry.MustRegister(announces, m.lookups, m.lookupDurations, statusCollector{node: n})
+	n.activityRegistry.MustRegister(announces, m.lookupDurations, statusCollector{node: n, isForActivity: true})
 	return m
 }
 

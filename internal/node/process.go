@@ -40,8 +40,9 @@ type process struct {
 	endpoint      identity.Endpoint
 	logger        *slog.Logger
 	loop          *eventloop.Loop
-	registry      *prometheus.Registry
-	calls         *callstats.Table
+	// activityRegistry has some of the metrics of registry.
+	registry, activityRegistry *prometheus.Registry
+	calls                      *callstats.Table
 	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
 	getAddedStatistics func() transport.Statistics
 	// coordinators is used only on the loop.
@@ -78,7 +79,7 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}
-	p.registry = prometheus.NewRegistry()
+	p.registry, p.activityRegistry = prometheus.NewRegistry(), prometheus.NewRegistry()
 	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls}, laneCollector{p.loop})
 	return p.startResolver(loopConfig.IsCoordinator)
 }
@@ -98,6 +99,9 @@ func (p *process) Endpoint() identity.Endpoint { return p.endpoint }
 
 // Registry returns the Prometheus metrics of this process alone.
 func (p *process) Registry() *prometheus.Registry { return p.registry }
+
+// GetActivityMetrics returns only those of lookups, announces and the provider's backlog, which are cheap to sample.
+func (p *process) GetActivityMetrics() prometheus.Gatherer { return p.activityRegistry }
 
 // GetNetworkStatus asks the leading coordinator for its summary.
 func (p *process) GetNetworkStatus(ctx context.Context) (*wire.NetworkStatus, error) {
