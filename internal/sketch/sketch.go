@@ -62,9 +62,7 @@ func New(symbols []uint64, cellCount int) *Sketch {
 		return &Sketch{Symbols: append([]uint64(nil), symbols...)}
 	}
 	cells := make(table, (max(cellCount, 1)+partitionCount-1)/partitionCount*partitionCount)
-	for _, symbol := range symbols {
-		cells.add(symbol, 1)
-	}
+	cells.addAll(symbols, 1)
 	return &Sketch{Cells: cells}
 }
 
@@ -78,9 +76,7 @@ func (s *Sketch) Subtract(local []uint64) (difference *Difference, estimatedCoun
 		return &Difference{RemoteOnly: SubtractList(s.Symbols, local), LocalOnly: SubtractList(local, s.Symbols)}, 0
 	}
 	cells := append(table(nil), s.Cells...)
-	for _, symbol := range local {
-		cells.add(symbol, -1)
-	}
+	cells.addAll(local, -1)
 	estimatedCount = cells.estimateCount()
 	if difference = cells.peel(); difference != nil {
 		return difference, 0
@@ -117,18 +113,34 @@ type table []Cell
 func (t table) locate(symbol uint64) (indexes [partitionCount]uint64, tally uint32) {
 	hash, width := mix(symbol, goldenRatio), uint64(len(t))/partitionCount
 	indexes = [...]uint64{hash & 0xffff * width >> 16, width + hash>>16&0xffff*width>>16, 2*width + hash>>32&0xffff*width>>16, 3*width + hash>>48*width>>16}
-	return indexes, uint32(hash*goldenRatio>>48)<<countBitCount + 1
+	return indexes, getTally(hash)
 }
 
 // add includes symbol if sign is 1, and removes it if sign is -1.
 func (t table) add(symbol uint64, sign int64) {
 	indexes, tally := t.locate(symbol)
-	sum, tally := symbol*uint64(sign), tally*uint32(sign)
 	for _, index := range indexes {
-		t[index].Sum += sum
-		t[index].Tally += tally
+		t[index].add(Cell{symbol * uint64(sign), tally * uint32(sign)})
 	}
 }
+
+// addAll is add for each of symbols, in half the time.
+func (t table) addAll(symbols []uint64, sign int64) {
+	width := uint64(len(t)) / partitionCount
+	first, second, third, fourth := t[:width], t[width:], t[2*width:], t[3*width:]
+	for _, symbol := range symbols {
+		hash := mix(symbol, goldenRatio)
+		added := Cell{symbol * uint64(sign), getTally(hash) * uint32(sign)}
+		first[hash&0xffff*width>>16].add(added)
+		second[hash>>16&0xffff*width>>16].add(added)
+		third[hash>>32&0xffff*width>>16].add(added)
+		fourth[hash>>48*width>>16].add(added)
+	}
+}
+
+func (cell *Cell) add(other Cell) { cell.Sum, cell.Tally = cell.Sum+other.Sum, cell.Tally+other.Tally }
+
+func getTally(hash uint64) uint32 { return uint32(hash*goldenRatio>>48)<<countBitCount + 1 }
 
 // estimateCount uses the variance of the counts in a partition, to which a symbol of either sign adds the same.
 func (t table) estimateCount() int {

@@ -6,6 +6,8 @@ import "github.com/wayfern/wayfern/internal/record"
 type IndexedLease struct {
 	Digest record.LeaseDigest
 	Expiry int64
+	// Offset is that of an entry which has it.
+	Offset uint64
 }
 
 // FingerprintBatch is the Offset and the Fingerprint of some entries. Leases has at least
@@ -19,7 +21,7 @@ type FingerprintBatch struct {
 func NewFingerprintBatch(entries []IndexEntry) *FingerprintBatch {
 	batch := &FingerprintBatch{make([]uint64, len(entries)), make([]uint64, len(entries)), make([]IndexedLease, len(entries))}
 	for i := range entries {
-		batch.Offsets[i], batch.Fingerprints[i], batch.Leases[i] = entries[i].Offset, entries[i].Fingerprint, IndexedLease{entries[i].LeaseDigest, entries[i].Expiry}
+		batch.Offsets[i], batch.Fingerprints[i], batch.Leases[i] = entries[i].Offset, entries[i].Fingerprint, IndexedLease{entries[i].LeaseDigest, entries[i].Expiry, entries[i].Offset}
 	}
 	return batch
 }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -66,15 +67,18 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 func (a *answer) isTruncated() bool { return len(a.page)+len(a.stream.leaseSymbols) > a.pageSize }
 
 func (a *answer) compareDigest(index int, part wire.Part) error {
-	local, err := a.local.takeInventory(part.Range, a.namer, 0)
+	symbolCount := 0
+	if part.CellCount > 0 {
+		symbolCount = getKeptSymbolCount(part.Digest)
+	}
+	local, err := a.local.takeInventory(part.Range, a.namer, symbolCount)
 	defer func() { local.release() }()
 	if err != nil || local.digest == part.Digest {
 		return err
 	}
 	difference := wire.Difference{PartIndex: index}
 	if digest := local.digest; digest.Entries.Count > 0 && isSketchUseful(digest, part.Digest, part.CellCount) {
-		local.release()
-		local, err = a.local.takeSymbols(part.Range, a.namer, digest)
+		local, err = a.local.takeSymbols(part.Range, local)
 		difference.Sketch = sketch.New(local.symbols, part.CellCount)
 	}
 	if difference.Digest = local.digest; local.digest.Entries.Count > 0 {
@@ -119,10 +123,17 @@ func (a *answer) compareListed(part wire.Part) error {
 		}
 		return true
 	}
-	if len(part.Records) > 0 || a.request.Selection != nil {
-		if err := a.local.scanIndex(part.Range, compare); err != nil {
-			return err
-		}
+	var err error
+	switch offersLease := slices.ContainsFunc(part.Records, func(listed wire.ListedRecord) bool { return isLeaseSymbol(listed.Symbol) }); {
+	case a.request.Selection != nil && !offersLease:
+		err = a.local.scanMatches(part.Range, a.namer, func(symbol uint64) bool {
+			return a.selectors.Contains(symbol&math.MaxUint32) || symbols.Contains(symbol)
+		}, compare)
+	case len(part.Records) > 0:
+		err = a.local.scanIndex(part.Range, compare)
+	}
+	if err != nil {
+		return err
 	}
 	for _, listed := range part.Records {
 		lifetime, exists := minLifetimes[listed.Symbol]

@@ -24,8 +24,9 @@ const (
 // downloads limits the rounds that the sessions of a store have in flight, and keeps them
 // to separate ranges. Each record is then downloaded and verified about once.
 type downloads struct {
-	window flow.Window
-	locks  rangeLocks
+	window    flow.Window
+	locks     rangeLocks
+	bulkPulls bulkPulls
 	// pageLimits applies to pushes too.
 	pageLimits pageLimits
 	// urgentWaiterCount is the waiting sessions that have priority or few records to pull.

@@ -107,8 +107,10 @@ func callServer[R wire.Message](s *Session, request wire.Message, r *round, reco
 	}
 	request, expectedCount := s.limitPage(request, r)
 	sendTime := s.Router.Uptime()
+	s.requestTime = sendTime
 	s.traffic.addMessage(request)
 	host.Call(s.Router, s.Server, request, wire.GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
+		s.requestTime = 0
 		if cancelRelease(); expectedCount > 0 && errors.Is(err, host.ErrTimeout) {
 			s.noteTimeout(expectedCount)
 		}

@@ -120,13 +120,13 @@ func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err erro
 	symbolCount := 0
 	if d.stage == stageDecoded {
 		symbolCount = d.localCount + min(d.remote.Leases.Count, d.localCount) + 1
+	} else if d.sketch != nil {
+		symbolCount = getKeptSymbolCount(d.remote)
 	}
 	local, err := s.Local.takeInventory(d.bounds, r.namer, symbolCount)
 	defer func() { local.release() }()
-	// Most ranges have become equal, and a second scan costs less than the memory for their symbols.
-	if digest := local.digest; err == nil && digest != d.remote && d.sketch != nil {
-		local.release()
-		local, err = s.Local.takeSymbols(d.bounds, r.namer, digest)
+	if err == nil && local.digest != d.remote && d.sketch != nil {
+		local, err = s.Local.takeSymbols(d.bounds, local)
 	}
 	localCount, remoteCount := local.digest.Entries.Count, d.remote.Entries.Count
 	switch d.localCount = localCount; {
@@ -284,7 +284,7 @@ func (r *round) addSelection(s *Session, d *difference, local *inventory) (hasRo
 func (r *round) listOffers(s *Session, bounds record.Range, symbols []uint64) (listed []wire.ListedRecord, offered []store.IndexEntry, err error) {
 	var expected, found sketch.Set
 	expected.AddAll(symbols)
-	err = s.Local.scanIndex(bounds, func(entries []store.IndexEntry) bool {
+	err = s.Local.scanMatches(bounds, r.namer, expected.Contains, func(entries []store.IndexEntry) bool {
 		for i := range entries {
 			entry := &entries[i]
 			if symbol := r.namer.nameEntry(entry); expected.Contains(symbol) && found.Add(symbol) {

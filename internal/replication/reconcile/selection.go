@@ -19,6 +19,12 @@ const (
 	maxSkippedCount = 16
 	// offsetSize is the bytes of a position that the index has.
 	offsetSize = 8
+	// scansPerSeek is the entries that scanIndex passes in the time that it takes for one offset alone.
+	scansPerSeek = 48
+	// maxKeptSymbolCount takes 8 MB. A larger range is scanned a second time if it differs.
+	maxKeptSymbolCount = 1 << 20
+	// spareSymbolCount allows for the writes since a count.
+	spareSymbolCount = 64
 )
 
 // Selection is the stored records in keys, outside hiddenKeys, that expire after
@@ -128,12 +134,65 @@ func (s Selection) scanOffsets(bounds record.Range, visit func([]store.IndexEntr
 	return nil
 }
 
+// scanFingerprints visits what scanIndex would, in a fifth of its time and in no order.
+func (s Selection) scanFingerprints(bounds record.Range, visit func(*store.FingerprintBatch)) error {
+	visitEntries := func(entries []store.IndexEntry) bool {
+		visit(store.NewFingerprintBatch(entries))
+		return true
+	}
+	return s.scanOffsets(bounds, visitEntries, func(keys keyspace.Set, first, last uint64, cutoff int64, _ func([]store.IndexEntry) bool) error {
+		return s.records.ScanFingerprints(keys, first, last, cutoff, visit)
+	})
+}
+
+// scanMatches is scanIndex, but may omit any entry except those with a symbol that isMatch accepts, and one with each such lease.
+func (s Selection) scanMatches(bounds record.Range, n *namer, isMatch func(symbol uint64) bool, visit func([]store.IndexEntry) bool) error {
+	var offsets, leaseSymbols []uint64
+	entryCount := 0
+	err := s.scanFingerprints(bounds, func(batch *store.FingerprintBatch) {
+		entryCount += len(batch.Offsets)
+		for i, offset := range batch.Offsets {
+			if isMatch(n.nameFingerprint(offset, batch.Fingerprints[i])) {
+				offsets = append(offsets, offset)
+			}
+		}
+		for i := range batch.Leases {
+			if symbol := n.nameLease(&batch.Leases[i].Digest); isMatch(symbol) {
+				offsets, leaseSymbols = append(offsets, batch.Leases[i].Offset), append(leaseSymbols, symbol)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if len(offsets)*scansPerSeek > entryCount {
+		return s.scanIndex(bounds, visit)
+	}
+	var found []store.IndexEntry
+	slices.Sort(offsets)
+	for _, offset := range slices.Compact(offsets) {
+		if err := s.scanIndex(bounds.Intersect(record.NewOffsetRange(offset, offset)), func(entries []store.IndexEntry) bool {
+			found = append(found, entries...)
+			return true
+		}); err != nil {
+			return err
+		}
+	}
+	foundLeases := make([]uint64, len(found))
+	for i := range found {
+		foundLeases[i] = n.nameLease(&found[i].LeaseDigest)
+	}
+	if len(sketch.SubtractList(leaseSymbols, foundLeases)) > 0 { // a renewal has just taken the lease from that entry, but perhaps not from all
+		return s.scanIndex(bounds, visit)
+	}
+	visit(found)
+	return nil
+}
+
 // takeInventory returns the inventory of bounds, which the caller must release even after an error. symbolCount is as for acquireInventory.
 func (s Selection) takeInventory(bounds record.Range, n *namer, symbolCount int) (*inventory, error) {
 	local := acquireInventory(n, symbolCount)
-	return local, s.scanOffsets(bounds, local.addEntries, func(keys keyspace.Set, first, last uint64, cutoff int64, _ func([]store.IndexEntry) bool) error {
-		return s.records.ScanFingerprints(keys, first, last, cutoff, local.addBatch)
-	})
+	return local, s.scanFingerprints(bounds, local.addBatch)
 }
 
 func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, error) {
@@ -142,10 +201,22 @@ func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, er
 	return local.digest, err
 }
 
-// takeSymbols is takeInventory with the symbols, for bounds that have just had digest.
-func (s Selection) takeSymbols(bounds record.Range, n *namer, digest wire.Digest) (*inventory, error) {
-	const spareCount = 64 // for the writes since
-	return s.takeInventory(bounds, n, countSymbols(digest)+spareCount)
+// takeSymbols replaces local, which is that of bounds, by an inventory with the symbols unless it has them.
+func (s Selection) takeSymbols(bounds record.Range, local *inventory) (*inventory, error) {
+	if local.hasSymbols {
+		return local, nil
+	}
+	n, symbolCount := local.namer, countSymbols(local.digest)+spareSymbolCount
+	local.release()
+	return s.takeInventory(bounds, n, symbolCount)
+}
+
+// getKeptSymbolCount returns the symbolCount for a first scan of about the symbols of expected, which a sketch may need.
+func getKeptSymbolCount(expected wire.Digest) int {
+	if count := min(expected.Entries.Count, maxRemoteCount) + min(expected.Leases.Count, maxRemoteCount); count <= maxKeptSymbolCount {
+		return count + spareSymbolCount
+	}
+	return 0
 }
 
 // isSketchUseful is false if the counts of two digests show that a sketch of cellCount cells would neither decode nor change the next step.

@@ -102,8 +102,8 @@ type Session struct {
 	// pending is the ranges that differ, in ascending order.
 	pending    []difference
 	RoundCount int
-	// replyTime is the uptime of the last reply.
-	replyTime time.Duration
+	// replyTime is the uptime of the last reply, and requestTime that of the request in flight, or 0.
+	replyTime, requestTime time.Duration
 	// lastLoad is the load of the latest round in the download queue.
 	lastLoad int
 	// busyCount and timeoutCount are the failures since the last reply.
@@ -192,6 +192,7 @@ func (s *Session) finish(err error) {
 	s.HasEnded, err = true, cmp.Or(err, s.defect)
 	s.releaseDownload()
 	s.unlockPage()
+	s.releaseBulkPull()
 	if s.Outcome.Err = err; err != nil || s.Received == nil {
 		s.Outcome.IsAcknowledged, s.Outcome.Source = false, nil
 	}
@@ -282,7 +283,7 @@ func (s *Session) startRound() {
 	}
 	if unlocked, _ := s.selectUnlocked(s.downloads.locks.held); len(unlocked) == 0 {
 		s.waitForUnlock()
-	} else if s.renewDownload() {
+	} else if s.acquireBulkPull() && s.renewDownload() {
 		s.requestPlan()
 	}
 }

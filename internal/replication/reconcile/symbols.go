@@ -112,12 +112,6 @@ func (v *inventory) addBatch(batch *store.FingerprintBatch) {
 	}
 }
 
-// addEntries always returns true, as the visitor of a whole scan.
-func (v *inventory) addEntries(entries []store.IndexEntry) bool {
-	v.addBatch(store.NewFingerprintBatch(entries))
-	return true
-}
-
 func countSymbols(digest wire.Digest) int { return digest.Entries.Count + digest.Leases.Count }
 
 // DescribeRecords returns the two forms in which a request with salt and cutoff describes
@@ -125,7 +119,7 @@ func countSymbols(digest wire.Digest) int { return digest.Entries.Count + digest
 func DescribeRecords(records []record.Record, bounds record.Range, salt uint64, cutoff int64) (digest, list wire.Part) {
 	entries, local := newIndexEntries(records), acquireInventory(newNamer(salt), 0)
 	defer local.release()
-	local.addEntries(entries)
+	local.addBatch(store.NewFingerprintBatch(entries))
 	return wire.Part{Range: bounds, Digest: local.digest}, newListedPart(bounds, entries, local.namer, cutoff)
 }
 

@@ -92,7 +92,7 @@ func (s *FingerprintScan) appendLive(offsets []uint64, entries []entry) {
 	for i := range entries {
 		state := states[entries[i].groupNumber]
 		if state == groupUnseen {
-			state = s.addGroup(entries[i].groupNumber)
+			state = s.addGroup(entries[i].groupNumber, offsets[i])
 		}
 		liveOffsets[count], fingerprints[count] = offsets[i], entries[i].fingerprint
 		count += int(state & 1)
@@ -100,10 +100,10 @@ func (s *FingerprintScan) appendLive(offsets []uint64, entries []entry) {
 	s.batch.Offsets, s.batch.Fingerprints = liveOffsets[:count], fingerprints[:count]
 }
 
-func (s *FingerprintScan) addGroup(number uint32) (state uint8) {
+func (s *FingerprintScan) addGroup(number uint32, offset uint64) (state uint8) {
 	lease := &s.index.leases.rows[number].Lease
 	if state = groupExpired; lease.Expiry > s.cutoff {
-		state, s.batch.Leases = groupLive, append(s.batch.Leases, store.IndexedLease{Digest: lease.Digest, Expiry: lease.Expiry})
+		state, s.batch.Leases = groupLive, append(s.batch.Leases, store.IndexedLease{Digest: lease.Digest, Expiry: lease.Expiry, Offset: offset})
 	}
 	s.states[number], s.seenNumbers = state, append(s.seenNumbers, number)
 	return state
