@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -124,6 +125,11 @@ func (l *lookup) admit(release func()) {
 
 func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.Limiter.IsOverloaded() }
 
+// isOverloadConfirmed reports whether the servers say that an excess has lasted, and this peer's own lookups are too few to cause it.
+func (l *lookup) isOverloadConfirmed() bool {
+	return !l.hasLongTimeout && l.Router.Limiter.IsAtMinimum() && l.Router.IsOverloadConfirmed()
+}
+
 // releaseSlot frees the limiter's slot, if the lookup holds it. The random delay keeps peers from acting in phase.
 func (l *lookup) releaseSlot() {
 	release := l.release
@@ -197,20 +203,16 @@ func (l *lookup) recordService(reply *routing.Reply) {
 // priority it pauses, in case the excess is brief. It ends only if its peer is overloaded.
 func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
+	if l.servedCount == 0 && (errors.Is(err, host.ErrTimeout) || failure != nil && failure.IsLasting) && l.isOverloadConfirmed() {
+		l.shedReason = networkOverloadReason
+	}
 	if failure == nil || failure.Threshold == 0 || l.isDone {
 		return
 	}
 	if l.refusedCount++; l.refusedCount == 1 {
 		l.firstRefuser = from.ID
 	}
-	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 {
-		return
-	}
-	if failure.IsLasting && !l.hasLongTimeout && l.Router.Limiter.IsAtMinimum() && l.Router.IsOverloadConfirmed() {
-		l.shedReason = networkOverloadReason
-		return
-	}
-	if !l.hasSecondRefuser || l.isPaused() {
+	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
 	if l.isBridged || l.canShed() {

@@ -171,6 +171,9 @@ func (r *Router) GetHedgeDelay() time.Duration {
 
 // GetOverdueDelay returns the wait after which the reply of server is probably lost.
 func (r *Router) GetOverdueDelay(server identity.Endpoint) time.Duration {
+	if r.IsOverloadConfirmed() && r.HasOverloadSigns() {
+		return r.Network.RequestTimeout / 2
+	}
 	roundTrip, isKnown := r.EstimateRoundTrip(server)
 	if !isKnown {
 		roundTrip = r.latencies.mean
