@@ -15,7 +15,7 @@ import (
 const (
 	// maxCallCount gives about 3,000 servers a second at a round trip of 100 ms, which is what one core can open sessions with.
 	maxCallCount = 1024
-	// maxAttemptCount repeats a call that was lost, or refused for overload.
+	// maxAttemptCount repeats a call that was lost or refused.
 	maxAttemptCount = 2
 	// maxPageAttemptCount attempts, pageRetryDelay apart, outlast an election.
 	maxPageAttemptCount = 8
@@ -29,6 +29,8 @@ type Config struct {
 	Host           host.Host
 	Client         *membership.Client
 	RequestTimeout time.Duration
+	// RenewInterval is how often servers get new revisions, and so new operators.
+	RenewInterval time.Duration
 	// Authorization is nil to list only the old servers, which are public. No server is asked then.
 	Authorization *policy.CensusAuthorization
 }
@@ -100,6 +102,12 @@ func (s *sweep) askServer(server *wire.ServerStatus, rowIndex, attemptNumber int
 			if s.tally.addReply(server.Endpoint, reply); rowIndex >= 0 && reply.Profile != nil {
 				report.Servers[rowIndex].Release = reply.Profile.Sanitize().Release
 			}
+		case isFailure && failure.Reason == wire.FailureForbidden && attemptNumber < maxAttemptCount: // the operator may just have been added
+			release()
+			s.Host.AfterFunc(2*s.RenewInterval, func() {
+				s.window.Submit(1, func(release func()) { s.askServer(server, rowIndex, attemptNumber+1, release) })
+			})
+			return
 		case isFailure && failure.Reason == wire.FailureForbidden:
 			report.RefusedCount, report.Refusal = report.RefusedCount+1, failure.Error()
 		case attemptNumber < maxAttemptCount && server.State == wire.ServerActive:

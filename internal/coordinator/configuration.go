@@ -96,6 +96,9 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 	if next.ChangesKeys && len(revisions) >= config.MaxRevisionCount-1 {
 		return nil, fmt.Errorf("the network has changed its coordinators' keys or added operators %d times, which is the limit", len(revisions))
 	}
+	if next.ChangesKeys && len(revisions) >= config.MaxRevisionCount/2 && slices.Equal(next.Coordinators, revisions.GetLatest().Coordinators) {
+		return nil, fmt.Errorf("the network has changed keys %d times, and the remaining changes are kept for its coordinators; list the operator in their network files", len(revisions))
+	}
 	// A retired coordinator stops voting at once, so the others must be a quorum of Raft too.
 	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool {
 		return (l.isAtListedAddress(index) || l.isMovePending(index)) && l.canEndorse(next, index)

@@ -42,6 +42,7 @@ func TestOperatorsChangeBySignedCommandsAndAnOnCallKeyOnlyDeclaresCrashes(t *tes
 	for range 2 {
 		sign(founderKey, 0, "", "network", "add-operator", "--on-call", onCall, onCall)
 		sign(founderKey, 0, "", "network", "add-operator", successor)
+		sign(successorKey, 0, "", "migration", "blockers") // before most servers have renewed
 	}
 	checkKeys(founder + " operator " + successor + " operator " + onCall + " on-call")
 

@@ -127,6 +127,29 @@ func TestKeyInTheCoordinatorsFilesRecoversFromAStolenKey(t *testing.T) {
 	expectCommandResult(n, stolen, policy.Command{Kind: policy.CommandHold}, "has removed it")
 }
 
+func TestRepeatedOrManyAdditionsOfOperatorsLeaveRoomForCoordinators(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	addOperator := func(index int) error {
+		defer n.Run(2 * time.Second)
+		return n.Configure(*config.NewRoleChange(config.KeyRoleOperator, virtual.NewKey(-1-index).ID()))
+	}
+	for range 5 {
+		if err := addOperator(0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := len(n.Coordinators[0].Coordinator.GetConfiguration().GetChain().GetRevisions()); count != 2 {
+		t.Errorf("after 5 additions of one key, peers need %d revisions, expected 2", count)
+	}
+	for index := 1; addOperator(index) == nil; index++ {
+		if index > config.MaxRevisionCount/2 {
+			t.Fatalf("%d operators were added", index)
+		}
+	}
+	n.MustConfigure(*config.NewRoleChange(config.KeyRoleNone, virtual.NewKey(-1).ID()))
+	n.MustConfigure(simtest.NewAddition(n.NewCoordinator()))
+}
+
 // The client was offline since before the operator was added, and most coordinators get new keys.
 func TestOfflinePeerFollowsARebuildByAnAddedOperator(t *testing.T) {
 	n, successor := newCoordinatedNetwork(t, 3), virtual.NewKey(-1)
