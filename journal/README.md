@@ -15,6 +15,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Proving absence without waiting for a copy](absence-without-copies.md)
 - [Stale addresses and buried providers](stale-answers.md)
 - [Gateway throughput and HTTP overhead](gateway.md)
+- [Wake-ups, hand-offs and packets](wake-ups.md)
 
 ## Announces
 
