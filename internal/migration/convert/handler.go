@@ -24,6 +24,8 @@ const (
 	// maxScanLoad and maxPresenceLoad bound the requests that a server works on at once.
 	maxScanLoad     = 4
 	maxPresenceLoad = 64
+	// writeTimeoutFactor is the request timeouts of a write. The first can pass under a cached view whose servers have all left.
+	writeTimeoutFactor = 4
 )
 
 type handler struct {
@@ -108,7 +110,7 @@ func (h *handler) writeMissing(missing []record.Record, credential *view.View, r
 	router := h.peer.Router
 	write := &writer.Write{
 		Router: router, Keyspace: newVersion, Records: missing, Credential: credential, Placements: make([]writer.Placement, len(missing)),
-		Timeout: router.Network.RequestTimeout, Throttle: h.throttle,
+		Timeout: writeTimeoutFactor * router.Network.RequestTimeout, Throttle: h.throttle,
 		IsEnabled: func() bool { return router.Directory.GetPolicy().Required.Contains(newVersion) },
 		IsExpired: func() bool { return false },
 		Sign:      func(_ []int, done func()) { done() },

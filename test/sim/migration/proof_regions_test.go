@@ -12,7 +12,12 @@ import (
 )
 
 func TestPassMissesNoRecordOfARegionWhoseServersWereReplaced(t *testing.T) {
-	n := simtest.NewNetwork(t, 8, 8, simtest.UseShortLifetime)
+	simtest.RunWithSeeds(t, []uint64{1, 5}, testPassMissesNoRecordOfAReplacedRegion)
+}
+
+// With seed 5, a holder still has the view of the stopped servers.
+func testPassMissesNoRecordOfAReplacedRegion(t *testing.T, seed uint64) {
+	n := simtest.NewSeededNetwork(t, seed, 8, 8, simtest.UseShortLifetime)
 	n.AddServersInHalf(0, 20)
 	n.AddServersInHalf(1, 20)
 	n.WaitUntilReady()

@@ -119,9 +119,10 @@ func TestHoldersConvertOnlyTheRecordsThatV2Lacks(t *testing.T) {
 }
 
 // One replica more than F refuses, so the others hold the records but form no write quorum.
+// Every server holds all of v1, so each range is one page, and the status counts all its misses.
 func TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived(t *testing.T) {
 	const storedCount, missingCount = 100, 5
-	n := simtest.NewNetwork(t, 22, 20, simtest.UseShortLifetime)
+	n := simtest.NewNetwork(t, 20, 20, simtest.UseShortLifetime)
 	n.Store(n.NewClient, storedCount)
 	runUntilShortlyBeforeThePass(n)
 	key, missing := virtual.NewKey(9999), n.NewContents(missingCount)
