@@ -64,3 +64,7 @@ Sending is kernel time and the tunnel's: 9% of all cores during the bulk writes,
 5. **Joins yielded to all of that.** 9 of the first wave's servers became ready in 12 minutes.
 
 **Wrong guesses.** I expected the cost of a copy and of a join to be the limit, since the benchmarks measure those. They matter: a stored copy took 140 µs of machine time, 75 of it in the nodes, where the benchmark has 15. But the job failed on waiting and on feedback, which no run on one machine had shown. The estimate of 200 cores for the bulk writes was too low by a factor of four.
+
+## Run 2: the same machines, after the first fixes
+
+The question: do the five causes above stay away at full size, and what limits the job next?
