@@ -65,6 +65,29 @@ Sending is kernel time and the tunnel's: 9% of all cores during the bulk writes,
 
 **Wrong guesses.** I expected the cost of a copy and of a join to be the limit, since the benchmarks measure those. They matter: a stored copy took 140 µs of machine time, 75 of it in the nodes, where the benchmark has 15. But the job failed on waiting and on feedback, which no run on one machine had shown. The estimate of 200 cores for the bulk writes was too low by a factor of four.
 
-## Run 2: the same machines, after the first fixes
+## Run 2: `9f75065`, 128 machines of 4 cores
 
 The question: do the five causes above stay away at full size, and what limits the job next?
+
+It ran on new machines of the same kind, after the first fix for each cause and cheaper syncs, joins and wake-ups. No violation. It answered **99.998%** of the lookups outside faults and 99.60% of all, and stored **60.56 million** of 60.57 million ids. It still **missed new-only**, so the step back went to serve-both.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Last tenth: busy, stolen, % | What the last waited for |
+|---|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 72 | 3, 8, 6, 1, 82 | 13, 11 | settling |
+| Bulk writes | 300 | 437 | 520 | 554 | 33, 23, 7, 3, 34 | 56, 10 | the p90 of a call grew to 150 s, and upgrades restarted unfinished calls |
+| First wave | 100 | 274 | 569 | never | 31, 19, 8, 2, 41 | 66, 14 | catch-up |
+| Prefer-new reaches the peers | 15 | 24 | 26 | 28 | 24, 16, 7, 2, 50 | 34, 6 | heartbeats and polling |
+| Recovery from the split | 10 | 0 | 28 | see below | 47, 21, 8, 1, 23 | 68, 10 | one region that stayed held |
+| Second wave | 70 | 142 | 259 | never | 29, 19, 8, 2, 42 | 61, 15 | catch-up |
+| Recovery from the power loss | 10 | 0 | 2 | 4 | 16, 16, 10, 2, 56 | 32, 16 | removals |
+
+A machine's recovery ends with its last failed lookup. The network as a whole was back at 99.9% after 1.4 s and 4.4 s.
+
+| Lookups, ms | First provider, p50 / p99 | Not found, p50 / p99 |
+|---|---|---|
+| Bulk writes, at 230 s | 8 / 99 | 22 / 174 |
+| First wave, at 480 s | 12 / 110 | 113 / 2,559 |
+| Calm, at 660 s | 9 / 156 | 22 / 342 |
+| Second wave, at 760 s | 20 / 237 | 79 / 3,282 |
+
+The machines were no longer the limit, and **every phase now ended in a tail**. A server of the first wave was ready after 83 s in the median and 370 s at p90, while the median machine was 60 to 70% idle from 570 s on. The conversion pass waited for the slowest of its 256 ranges, at one page in 68 s. The bulk writes were cheaper partly because [best-effort writes](announcing.md) into v2 were postponed, which saves nothing in the end.
