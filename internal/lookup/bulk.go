@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup/proof"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (f *Finder) FindBulk(multihashes [][]byte, limit int, onResult func(index i
 		keys[index] = &bulkKey{index: index, multihash: multihash}
 	}
 	b.awaitPolicy(func() {
-		b.versions = b.listKeyspaces()
+		b.versions = b.listBulkKeyspaces()
 		b.startKeyspace(keys)
 	})
 	return func() { b.isStopped = true }
@@ -85,9 +86,18 @@ func (b *bulkLookup) awaitPolicy(done func()) {
 	}
 }
 
-// listKeyspaces returns those that the peer speaks, in the order in which a single lookup reads them.
-func (b *bulkLookup) listKeyspaces() (versions []keyspace.Version) {
-	own, policy := b.getVersion(), b.Router.Directory.GetPolicy()
+// GetBulkScheme returns that of the keyspace which FindBulk reads first. Calls that
+// divide its positions among them share as many requests as one call would.
+func (f *Finder) GetBulkScheme() record.Scheme {
+	if versions := f.listBulkKeyspaces(); len(versions) > 0 {
+		return f.Schemes[versions[0]-keyspace.BaseVersion]
+	}
+	return f.Schemes[0]
+}
+
+// listBulkKeyspaces returns those that the peer speaks, in the order in which a single lookup reads them.
+func (f *Finder) listBulkKeyspaces() (versions []keyspace.Version) {
+	own, policy := f.getVersion(), f.Router.Directory.GetPolicy()
 	if policy.MinReadVersion > own || policy.GetReadKeyspaces(own).Max() > own && !policy.Complete.Contains(own) {
 		return nil
 	}
@@ -161,22 +171,19 @@ func (b *bulkLookup) getLookup(key *bulkKey) *lookup {
 	return key.lookup
 }
 
-// canRead reports whether l may send a prefix to version now. Another keyspace than the
-// reader's own needs what lets a single lookup start there, and a reason to be read.
-func (b *bulkLookup) canRead(l *lookup, version keyspace.Version) bool {
-	own := b.getVersion()
-	if b.isStopped || l.isRefused() {
+// canSend reports whether the policy, which all keys share with l, lets a prefix go to version now.
+func (b *bulkLookup) canSend(l *lookup, version keyspace.Version) bool {
+	if b.Router.Directory.FollowPolicy(b.PolicySource); b.isStopped || l.isRefused() {
 		return false
 	}
-	return version == own || b.Router.Policy.IsKnown() && l.canReadOtherKeyspaces() && (l.getPolicy().GetReadKeyspaces(own)|l.selectProvenFallbacks()).Contains(version)
+	return version == b.getVersion() || b.Router.Policy.IsKnown() && l.canReadOtherKeyspaces() && l.isInUse(version)
 }
 
-// selectProvenFallbacks returns the earlier keyspaces that NOT_FOUND needs, once the reader's own has proven absence.
-func (l *lookup) selectProvenFallbacks() keyspace.Versions {
-	if len(l.collector.records) > 0 || !l.isOwnKeyspaceEmpty() {
-		return 0
-	}
-	return l.getEarlierKeyspaces()
+// needsKeyspace reports whether a single lookup would start to read version: the policy
+// says so, or NOT_FOUND needs it after an absence quorum in the reader's own keyspace.
+func (l *lookup) needsKeyspace(version keyspace.Version) bool {
+	return l.getPolicy().GetReadKeyspaces(l.getVersion()).Contains(version) ||
+		len(l.collector.records) == 0 && l.isOwnKeyspaceEmpty() && l.getEarlierKeyspaces().Contains(version)
 }
 
 // judgeKey follows the reads of key in versions[0]. mayRepeat means that another pass could prove more.

@@ -93,7 +93,7 @@ func (g *bulkGroup) start() {
 	views, hasFailed := make([]*view.View, len(g.keys)), false
 	host.ForEach(len(g.keys), resolveConcurrency, func(index int, finish func()) {
 		key := g.keys[index]
-		if hasFailed || !g.bulk.canRead(g.bulk.getLookup(key), g.version) {
+		if l := g.bulk.getLookup(key); hasFailed || !g.bulk.canSend(l, g.version) || !l.needsKeyspace(g.version) {
 			finish()
 			return
 		}
@@ -179,9 +179,7 @@ func (g *bulkGroup) newQuery(request *bulkRequest, needsDigests bool) *routing.Q
 	query.Context = g.router.Directory.NewContext(g.version, first.view, g.bulk.outdated[request.server.ID])
 	query.Read = &wire.Read{ReaderVersion: g.bulk.getVersion(), NeedsDigests: needsDigests}
 	query.Priority, query.IsAbandoned = flow.DrawPriority(g.router.Random()), &g.isAbandoned
-	query.CanSend = func() bool {
-		return !g.isAbandoned.Load() && (g.version == g.bulk.getVersion() || !slices.ContainsFunc(request.searches, func(s *bulkSearch) bool { return !g.bulk.canRead(s.lookup, g.version) }))
-	}
+	query.CanSend = func() bool { return !g.isAbandoned.Load() && g.bulk.canSend(first.lookup, g.version) }
 	if query.Timeout = g.router.Network.RequestTimeout; needsDigests {
 		query.Read.Salt = record.NewPageSalt()
 	}

@@ -24,6 +24,8 @@ type bulkSearch struct {
 	states []*proof.Server
 	// fetched has the reads of pages that are not judged yet, and unjudged those of digests.
 	fetched, unjudged []bulkRead
+	// lastPage is the last that the lookup has got. Most replicas name the same.
+	lastPage *record.Page
 	// needsNextPage means that the key has more providers than one page.
 	needsNextPage bool
 	// hasUnusablePage means that the clock could not judge the expiries of some page.
@@ -114,9 +116,8 @@ func (s *bulkSearch) judgeReads() {
 
 func (s *bulkSearch) judgeRead(read *bulkRead, reply *routing.Reply, page *record.Page) {
 	l := s.lookup
-	if page != nil && !l.addPage(page, 1, nil) {
-		s.hasUnusablePage = true
-		return
+	if page != nil && page != s.lastPage {
+		s.lastPage, s.hasUnusablePage = page, !l.addPage(page, 1, nil) || s.hasUnusablePage
 	}
 	judged := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: reply.Query.Prefix.Len(), Page: page}
 	s.tracker.AddRead(read.server, judged)

@@ -16,6 +16,7 @@ import (
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/record"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	findStreamDelay = 50 * time.Millisecond
 	// singleLookupConcurrency bounds the lookups of one stream for the ids that a bulk lookup has left open.
 	singleLookupConcurrency = 256
+	// An event loop judges about 25,000 ids a second, so a large batch is divided among several.
+	minBulkPartSize, maxBulkPartCount = 2048, 8
 )
 
 // StreamedResult is the end of the lookup of one id of a stream.
@@ -93,26 +96,22 @@ func (s *findStream) findBulk(ctx context.Context, batch []*StreamedResult, open
 	if len(batch) == 0 {
 		return nil
 	}
-	n, multihashes := s.node, make([][]byte, len(batch))
-	for index, item := range batch {
-		multihashes[index] = item.CID.Hash()
-	}
-	// The buffer holds every id, so a slow caller never blocks the loop.
+	n := s.node
+	// The buffer holds every id, so a slow caller never blocks a loop.
 	ended := make(chan *StreamedResult, len(batch))
-	cancel, err := evaluate(context.WithoutCancel(ctx), &n.process, func() (func(), error) {
-		n.peer.Router.ExpediteJoin()
-		return n.peer.Finder.FindBulk(multihashes, s.options.Limit, func(index int, result *lookup.Result) {
-			if result != nil {
-				batch[index].Result = *result
-				n.peer.CountLookups(1)
-			}
-			ended <- batch[index]
-		}), nil
-	})
+	readers := n.readers.awaitReaders(ctx, min(len(batch)/minBulkPartSize, maxBulkPartCount))
+	parts, err := s.divideBatch(ctx, batch, len(readers))
+	for index := 0; index < len(parts) && err == nil; index++ {
+		var cancel func()
+		if cancel, err = s.startBulk(ctx, readers[index], parts[index], ended); err == nil {
+			defer readers[index].process.loop.Post(cancel)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	defer n.loop.Post(cancel)
+	var resultCount uint64
+	defer func() { n.loop.Post(func() { n.peer.CountLookups(resultCount) }) }()
 	for range batch {
 		var item *StreamedResult
 		select {
@@ -123,6 +122,7 @@ func (s *findStream) findBulk(ctx context.Context, batch []*StreamedResult, open
 			return ErrClosed
 		}
 		if item.Outcome != "" && !hasExpiredProvider(item.Providers) {
+			resultCount++
 			n.metrics.lookups.WithLabelValues(string(item.Outcome)).Inc()
 			for index, provider := range item.Providers {
 				item.Providers[index] = dropInvalidAddresses(provider)
@@ -137,6 +137,39 @@ func (s *findStream) findBulk(ctx context.Context, batch []*StreamedResult, open
 		}
 	}
 	return nil
+}
+
+// divideBatch returns count ranges of the positions of batch.
+func (s *findStream) divideBatch(ctx context.Context, batch []*StreamedResult, count int) ([][]*StreamedResult, error) {
+	n, parts := s.node, make([][]*StreamedResult, count)
+	scheme, err := evaluate(ctx, &n.process, func() (record.Scheme, error) {
+		n.peer.Router.ExpediteJoin()
+		return n.peer.Finder.GetBulkScheme(), nil
+	})
+	if err != nil || count == 1 {
+		return [][]*StreamedResult{batch}, err
+	}
+	for _, item := range batch {
+		index := int(scheme.Locate(item.CID.Hash())[0]) * count >> 8
+		parts[index] = append(parts[index], item)
+	}
+	return parts, nil
+}
+
+// startBulk passes each item of part to ended, with its result or without one. cancel must run on the loop of r.
+func (s *findStream) startBulk(ctx context.Context, r *reader, part []*StreamedResult, ended chan<- *StreamedResult) (cancel func(), err error) {
+	multihashes := make([][]byte, len(part))
+	for index, item := range part {
+		multihashes[index] = item.CID.Hash()
+	}
+	return evaluate(context.WithoutCancel(ctx), r.process, func() (func(), error) {
+		return r.finder.FindBulk(multihashes, s.options.Limit, func(index int, result *lookup.Result) {
+			if result != nil {
+				part[index].Result = *result
+			}
+			ended <- part[index]
+		}), nil
+	})
 }
 
 // hasExpiredProvider reports whether a result has waited too long for a slow caller.

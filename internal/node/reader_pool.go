@@ -45,6 +45,8 @@ type reader struct {
 	process *process
 	// find runs on the loop.
 	find func(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func())
+	// finder is used only on the loop.
+	finder *lookup.Finder
 }
 
 // readerPool spreads lookups over event loops. A lookup sends 20 to 40 requests,
@@ -77,7 +79,7 @@ type readerPool struct {
 }
 
 func newReaderPool(n *Node, c Config) *readerPool {
-	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{{&n.process, n.peer.Find}}, activeCount: 1, seed: maphash.MakeSeed()}
+	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{{&n.process, n.peer.Find, n.peer.Finder}}, activeCount: 1, seed: maphash.MakeSeed()}
 	p.settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
 	// Each loop needs about one more core for its socket and its callers.
 	p.maxCount = cmp.Or(c.MaxReaderCount, min(runtime.GOMAXPROCS(0)/2, maxDefaultReaderCount))
@@ -124,16 +126,40 @@ func (p *readerPool) addPending() (started <-chan struct{}, err error) {
 	p.pendingCount++
 	p.intervalCount++
 	p.activeCount = max(p.activeCount, min(p.pendingCount/burstPerReader+1, p.maxCount))
-	for ; len(p.readers)+p.startingCount < p.activeCount && p.ctx.Err() == nil; p.startingCount++ {
+	p.startReaders(p.activeCount)
+	if p.startingCount > 0 && p.pendingCount > burstPerReader*len(p.readers) {
+		return p.started, nil
+	}
+	return nil, nil
+}
+
+// startReaders adds loops until there are count. It needs the mutex.
+func (p *readerPool) startReaders(count int) {
+	for ; len(p.readers)+p.startingCount < count && p.ctx.Err() == nil; p.startingCount++ {
 		if p.startingCount == 0 {
 			p.started = make(chan struct{})
 		}
 		p.starters.Go(p.addReader)
 	}
-	if p.startingCount > 0 && p.pendingCount > burstPerReader*len(p.readers) {
-		return p.started, nil
+}
+
+// awaitReaders returns from 1 to count readers, after at most maxStartWait.
+func (p *readerPool) awaitReaders(ctx context.Context, count int) []*reader {
+	p.mutex.Lock()
+	count = max(min(count, p.maxCount), 1)
+	p.startReaders(count)
+	started, isComplete := p.started, len(p.readers) >= count
+	p.mutex.Unlock()
+	if !isComplete {
+		select {
+		case <-started:
+		case <-time.After(maxStartWait):
+		case <-ctx.Done():
+		}
 	}
-	return nil, nil
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.readers[:min(count, len(p.readers))]
 }
 
 func (p *readerPool) removePending() {
@@ -202,7 +228,7 @@ func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
 	if err != nil {
 		return nil, added.abortStart(err, nil)
 	}
-	return &reader{added, finder.Find}, nil
+	return &reader{added, finder.Find, finder}, nil
 }
 
 // getAddedReaders returns the readers other than that of the node's own loop.
