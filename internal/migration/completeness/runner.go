@@ -31,9 +31,9 @@ const (
 	maxRefreshAttemptCount = 3
 	// retriesPerInterval bounds the delay of a retry to this part of the repair interval.
 	retriesPerInterval = 4
-	// An epoch requests pages for one in startDivisor ranges, or for minStartCount if that is more.
-	startDivisor  = 8
-	minStartCount = 32
+	// An epoch requests pages for one in startDivisor ranges, or for minStartCount if that is more. A mark gets twice as many.
+	startDivisor  = 16
+	minStartCount = 16
 )
 
 // Input is what the governor knows in one epoch.
@@ -56,6 +56,8 @@ type task struct {
 	// blockedCount is the records of that reply.
 	blockedCount int
 	dueTime      time.Duration
+	// lead is the progress by which a paced pass requests the page early. It is random, so that ranges do not move in step.
+	lead uint32
 	// runningCount is the requests in flight. The latest was sent to server at requestTime.
 	runningCount int
 	server       identity.PeerID
@@ -130,6 +132,9 @@ func (r *Runner) Advance(input Input) {
 	}
 	r.epoch = input.Now
 	startCount := max(minStartCount, len(p.tasks)/startDivisor)
+	if p.Goal.Purpose == PurposeMark {
+		startCount *= 2
+	}
 	for visitCount := 0; visitCount < len(p.tasks) && startCount > 0; visitCount++ {
 		if r.isPageDue(p.cursor) {
 			r.requestPage(p, p.cursor, input.Servers)
@@ -175,8 +180,9 @@ func (r *Runner) requestPage(p *pass, index int, servers []policy.Server) {
 		if p.checkedCount += reply.CheckedCount; len(reply.Next) == 0 {
 			p.tasks[index], p.progress[index] = nil, finishedProgress
 		} else {
-			p.tasks[index] = &task{bounds: record.Range{Lower: reply.Next, Upper: t.bounds.Upper}}
-			p.progress[index] = p.getProgress(record.GetOffset(getPosition(reply.Next)))
+			progress := p.getProgress(record.GetOffset(getPosition(reply.Next)))
+			lead := r.host.Random().Uint32N(progress - p.progress[index] + 1)
+			p.tasks[index], p.progress[index] = &task{bounds: record.Range{Lower: reply.Next, Upper: t.bounds.Upper}, lead: lead}, progress
 		}
 	})
 }

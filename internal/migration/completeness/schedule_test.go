@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -16,16 +17,47 @@ func TestLargePassIsOnScheduleAfterOnePageOfEachRangeAndIsPaced(t *testing.T) {
 	const rangeCount, pageCount = 256, 512
 	f := newFakeHolders(1800, 1<<47)
 	r := NewRunner(f, &f.parameters, 1)
-	if f.runEpochs(r, startDivisor-1, stopGoal, nil); r.IsOnSchedule() {
+	if f.runEpochs(r, startDivisor*3/4-1, stopGoal, nil); r.IsOnSchedule() {
 		t.Errorf("the pass is on schedule after %d requests for %d ranges", f.requestCount, rangeCount)
 	}
-	if f.runEpochs(r, 2, stopGoal, nil); !r.IsOnSchedule() || f.requestCount != rangeCount {
-		t.Errorf("IsOnSchedule is %t after %d requests, expected true after %d", r.IsOnSchedule(), f.requestCount, rangeCount)
+	if f.runEpochs(r, 1, stopGoal, nil); !r.IsOnSchedule() {
+		t.Errorf("the pass is not on schedule after %d requests for %d ranges", f.requestCount, rangeCount)
 	}
-	periodEpochCount := int(r.getMargin() / periodsPerMargin / f.parameters.EpochInterval)
-	f.runEpochs(r, periodEpochCount/pageCount*4, stopGoal, nil)
-	if expectedCount := 5 * rangeCount; f.requestCount > expectedCount || f.requestCount < expectedCount-rangeCount || !r.IsOnSchedule() {
-		t.Errorf("IsOnSchedule is %t after %d requests, expected true after about %d", r.IsOnSchedule(), f.requestCount, expectedCount)
+	pageEpochCount := int(r.getMargin()/periodsPerMargin/f.parameters.EpochInterval) / pageCount
+	f.runEpochs(r, pageEpochCount, stopGoal, nil)
+	for range 16 {
+		const expectedCount = rangeCount / 4
+		f.requestCount = 0
+		if f.runEpochs(r, pageEpochCount/4, stopGoal, nil); f.requestCount < expectedCount/2 || f.requestCount > expectedCount*3/2 || !r.IsOnSchedule() {
+			t.Fatalf("IsOnSchedule is %t after %d requests in a quarter of a page's time, expected true after about %d", r.IsOnSchedule(), f.requestCount, expectedCount)
+		}
+	}
+}
+
+func TestOnlyASampleIsOnScheduleBesideAFewStalledRanges(t *testing.T) {
+	for name, test := range map[string]struct {
+		pageSpan, stalledSpan uint64
+		isOnSchedule          bool
+	}{
+		"512 pages a range, an eighth stalled": {1 << 47, 1 << 61, true},
+		"512 pages a range, half stalled":      {1 << 47, 1 << 63, false},
+		"1 page a range, one stalled":          {1 << 56, 1 << 56, false},
+	} {
+		f := newFakeHolders(1800, test.pageSpan)
+		f.editReply = func(scan *wire.Scan, _ *wire.ScanReply) error {
+			if record.GetOffset(getPosition(scan.Bounds.Lower)) < test.stalledSpan {
+				return errors.New("timeout")
+			}
+			return nil
+		}
+		r, isOnSchedule := NewRunner(f, &f.parameters, 1), false
+		for range 40 {
+			f.runEpochs(r, 1, stopGoal, nil)
+			isOnSchedule = isOnSchedule || r.IsOnSchedule()
+		}
+		if isOnSchedule != test.isOnSchedule {
+			t.Errorf("%s: IsOnSchedule was %t within 40 s, expected %t", name, isOnSchedule, test.isOnSchedule)
+		}
 	}
 }
 
