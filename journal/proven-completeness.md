@@ -36,9 +36,13 @@ Without `await_complete`, v1 writes stopped only after a whole pass. In `scale-p
 
 The price is the outage that a slow provider's records survive after the stop: half of the margin instead of all of it, as during any fill. The default, `await_complete`, is unchanged.
 
-Passes that no mark awaits are now spread over a third of the margin, and an epoch starts at most an eighth of the ranges, or 32. The pass begins when the gate may be met, with missing peers counted as upgraded, so it overlaps with the retention and the dwell.
+Passes that no mark awaits are now spread over a third of the margin, and an epoch starts at most a sixteenth of the ranges, or 16. The pass begins when the gate may be met, with missing peers counted as upgraded, so it overlaps with the retention and the dwell.
 
 With 90 simulated servers and a twentieth of the background ids for each, one run had all four phases on time and no failed call outside faults.
+
+**The first rule failed at full size.** It required every range to be on schedule. On 128 machines, of which a tenth had lost much of their CPU time, 134 of 1,155 pages were refused, and the stop did not come in 260 s. The calls show 253 to 255 answered pages in each round of 256, so a few ranges kept failing; their reason was not recorded. A sample now needs three quarters of its ranges. Once most ranges have ended, the pass is no sample, and all must.
+
+That run also had all ranges request their pages together, every 68 s, which took 100 cores for 10 s. Each page is now early by a random part of the last one's time.
 
 ## Fills of v1
 

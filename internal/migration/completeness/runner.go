@@ -31,7 +31,7 @@ const (
 	maxRefreshAttemptCount = 3
 	// retriesPerInterval bounds the delay of a retry to this part of the repair interval.
 	retriesPerInterval = 4
-	// An epoch requests pages for one in startDivisor ranges, or for minStartCount if that is more. A mark gets twice as many.
+	// Each epoch interval requests pages for one in startDivisor ranges, or for minStartCount if that is more. A mark gets twice as many.
 	startDivisor  = 16
 	minStartCount = 16
 )
@@ -102,17 +102,20 @@ type Runner struct {
 	waivedProviders []identity.PeerID
 	// epoch is that of the last Advance with a goal.
 	epoch view.Epoch
+	// advanceTime is that of the last Advance.
+	advanceTime time.Duration
 }
 
 // NewRunner returns a runner that calls the holders of the keyspace scanned through h.
 func NewRunner(h host.Host, parameters *config.Parameters, scanned keyspace.Version) *Runner {
-	return &Runner{host: h, parameters: parameters, scanned: scanned}
+	return &Runner{host: h, parameters: parameters, scanned: scanned, advanceTime: h.Uptime()}
 }
 
 // Advance runs once per epoch, and requests the next page of each range that is due.
 func (r *Runner) Advance(input Input) {
 	now := r.host.Uptime()
-	if r.current == nil && input.Checkpoint != nil {
+	intervalCount := max(int((now-r.advanceTime)/r.parameters.EpochInterval), 1)
+	if r.advanceTime = now; r.current == nil && input.Checkpoint != nil {
 		r.current = newPass(input.Checkpoint, now)
 	}
 	switch p := r.current; {
@@ -131,7 +134,7 @@ func (r *Runner) Advance(input Input) {
 		}
 	}
 	r.epoch = input.Now
-	startCount := max(minStartCount, len(p.tasks)/startDivisor)
+	startCount := intervalCount * max(minStartCount, len(p.tasks)/startDivisor)
 	if p.Goal.Purpose == PurposeMark {
 		startCount *= 2
 	}
