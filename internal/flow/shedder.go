@@ -30,7 +30,8 @@ const (
 	minSuspension = 2 * shedInterval
 	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
 	latenessMemory = 2 * time.Second
-	// An overload lasts while refusals from majorityThreshold up are at most maxRefusalGap apart.
+	// A run of refusals from majorityThreshold up ends with a prompt read that comes maxRefusalGap after the last,
+	// or after saturationMemory. A gap alone may be one in which the server has only dropped requests.
 	majorityThreshold = math.MaxUint8 / 2
 	maxRefusalGap     = time.Second
 )
@@ -59,8 +60,8 @@ type Shedder struct {
 	activityTime, resumeTime time.Duration
 	// latenessEnd is latenessMemory after the latest delay above the target.
 	latenessEnd time.Duration
-	// overloadStart and overloadEnd bound the latest run of refusals from majorityThreshold up.
-	overloadStart, overloadEnd time.Duration
+	// overloadStart and refusalTime bound the present run of refusals from majorityThreshold up, if refusalTime is not 0.
+	overloadStart, refusalTime time.Duration
 }
 
 // AddRefusal records that threshold has refused a request, and reports whether the server has refused
@@ -69,10 +70,10 @@ func (s *Shedder) AddRefusal(threshold Threshold, now time.Duration) (isLasting 
 	if threshold < majorityThreshold {
 		return false
 	}
-	if now >= s.overloadEnd {
+	if s.refusalTime == 0 || now-s.refusalTime >= saturationMemory {
 		s.overloadStart = now
 	}
-	s.overloadEnd = now + maxRefusalGap
+	s.refusalTime = now
 	return now-s.overloadStart >= OverloadDelay
 }
 
@@ -93,7 +94,9 @@ func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
 func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
 	s.advance(now)
 	s.lastDelay, s.lastTime = s.excludeSuspension(delay, now), now
-	s.delaySum += s.lastDelay
+	if s.delaySum += s.lastDelay; s.lastDelay <= targetDelay && now-s.refusalTime >= maxRefusalGap {
+		s.refusalTime = 0
+	}
 	if s.sampleCount++; s.lastDelay > targetDelay/2 && s.isLoadedByReads() {
 		return Saturated
 	}

@@ -113,6 +113,11 @@ func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
+	if l.servedCount == 0 && l.isOverloadConfirmed() && l.Router.IsBackingOff() {
+		l.shedReason = networkOverloadReason
+		l.timer.Expedite()
+		return
+	}
 	l.fansOut = l.shouldFanOut()
 	if l.endPreview(); l.answerTime != 0 {
 		l.answerTime = now

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 )
 
 const (
-	// overloadReportLifetime spans two lookups of an occasional client.
-	overloadReportLifetime = 30 * time.Second
-	// overloadSignLifetime spans one lookup that gets no further reply.
-	overloadSignLifetime = 10 * time.Second
+	// overloadMemory spans two lookups of an occasional client.
+	overloadMemory = 30 * time.Second
+	// minBackoffAge leaves the first attempts of a lookup, and a brief refusal, without a backoff.
+	minBackoffAge = time.Second
 )
 
 // overloadReport is a refusal that IsLasting.
@@ -34,7 +35,7 @@ func (reports *overloadReports) add(server identity.PeerID, now time.Duration) {
 // and no query since the first of those has had a prompt reply.
 func (r *Router) IsOverloadConfirmed() bool {
 	reports := r.overloadReports
-	return len(reports) == quorum.MinHolderCount && r.Uptime()-reports[0].receiveTime < overloadReportLifetime && !r.HasPromptReplySince(reports[0].receiveTime)
+	return len(reports) == quorum.MinHolderCount && r.Uptime()-reports[0].receiveTime < overloadMemory && !r.HasPromptReplySince(reports[0].receiveTime)
 }
 
 // recordRefusal follows a FailureBusy of server, whose threshold is 0 for a full queue or a rate limit.
@@ -56,5 +57,19 @@ func (r *Router) recordOverloadSign() { r.overloadSignTime = r.Uptime() }
 // HasOverloadSigns implements relay.Topology. One sample sets or clears it, since an occasional
 // client has no more before it sends a lookup's other requests.
 func (r *Router) HasOverloadSigns() bool {
-	return r.overloadSignTime > r.pathDelay.promptReplyTime && r.Uptime()-r.overloadSignTime < overloadSignLifetime
+	return r.overloadSignTime > r.pathDelay.promptReplyTime && r.Uptime()-r.overloadSignTime < overloadMemory
+}
+
+// admissionRun is the refusable queries since the last one that a server has served. The times are uptimes, or 0.
+type admissionRun struct{ firstSendTime, lastSendTime time.Duration }
+
+func (a *admissionRun) addQuery(now time.Duration) {
+	a.firstSendTime, a.lastSendTime = cmp.Or(a.firstSendTime, now), now
+}
+
+// IsBackingOff reports whether a peer with few lookups must not send a refusable query now. A refusal
+// costs about as much as an answer, so it doubles the time between those queries, as a silent peer does.
+func (r *Router) IsBackingOff() bool {
+	age := r.admissions.lastSendTime - r.admissions.firstSendTime
+	return age >= minBackoffAge && r.Uptime() < r.admissions.lastSendTime+min(age, r.Network.RequestTimeout) && r.HasOverloadSigns() && r.Limiter.IsAtMinimum()
 }

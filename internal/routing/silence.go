@@ -57,6 +57,9 @@ func (r *Router) SendQuery(to identity.Endpoint, query *Query, done func(*Reply,
 // its queries, since the budgets of many peers together would sustain an overload. Only
 // the reads of a lookup that a replica has served may draw on the budget.
 func (r *Router) trySend(query *Query) bool {
+	if query.Priority != 0 && r.IsBackingOff() {
+		return false
+	}
 	s, now := &r.silence, r.Uptime()
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
@@ -64,7 +67,9 @@ func (r *Router) trySend(query *Query) bool {
 	if r.IsSilent() && now < r.getBackoffEnd(s.sendTime) {
 		return query.Read != nil && query.Priority == 0 && r.RetryBudget.TrySpend(1, now)
 	}
-	s.sendTime = now
+	if s.sendTime = now; query.Priority != 0 {
+		r.admissions.addQuery(now)
+	}
 	return true
 }
 
