@@ -17,6 +17,6 @@ The third is built. One rule gives additions, removals, on-call keys and recover
 - Peers keep only the revisions with `ChangesKeys`. A peer that was offline, or only restarts, would lose the revision that added the signer of a later rebuild. So an addition of a full operator sets that flag, and counts against its limit of 255. Removals and on-call keys do not, so no limit can block the removal of a stolen key.
 - The leader runs one queued command an epoch. A thief could queue commands for later sequence numbers, so the role is checked again when a command runs.
 - No key can remove itself. That prevents a lockout by a mistyped id, and keeps the retry of a command valid.
-- Removing an unknown key is an error, since the intended key would stay valid. Removing a removed one succeeds.
+- Removing an unknown key is an error, since the intended key would stay valid. Removing a removed one succeeds. The leader made this check at first, which made it impossible to revoke a key that only servers' older files list; now the command line makes it, and has `--force`.
 
 **Tests.** `test/sim/coordinator/operators_test.go`, and `TestOperatorsChangeBySignedCommandsAndAnOnCallKeyOnlyDeclaresCrashes` on real processes.

@@ -83,23 +83,31 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		if err != nil {
 			return markInvalidInput(err)
 		}
-		ctx, cancel := context.WithTimeout(command.Context(), revisionTimeout)
-		defer cancel()
-		before, err := o.client.GetConfiguration(ctx)
-		if err != nil {
-			return err
-		}
-		if _, err := o.execute(ctx, policy.Command{Kind: policy.CommandConfigure, Change: change}); err != nil {
-			return err
-		}
-		after := before
-		for ; err == nil && (after.Revision <= before.Revision || !change.IsInForce(after.Coordinators, after.Parameters, after.Operators, after.OnCallKeys)); after, err = o.client.GetConfiguration(ctx) {
-			time.Sleep(readyPollInterval)
-		}
-		if err != nil {
-			return fmt.Errorf(`the change was not seen in force; it lapses unless the coordinators sign it within two membership leases, so check "network show" and repeat it if needed: %w`, err)
-		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
-		return err
+		return o.applyChange(command, change, func(*httpapi.Configuration) error { return nil })
 	})
+}
+
+// applyChange signs change, unless checkBefore refuses the present configuration.
+func (o *operator) applyChange(command *cobra.Command, change *config.Change, checkBefore func(*httpapi.Configuration) error) error {
+	ctx, cancel := context.WithTimeout(command.Context(), revisionTimeout)
+	defer cancel()
+	before, err := o.client.GetConfiguration(ctx)
+	if err != nil {
+		return err
+	}
+	if err := checkBefore(&before); err != nil {
+		return err
+	}
+	if _, err := o.execute(ctx, policy.Command{Kind: policy.CommandConfigure, Change: change}); err != nil {
+		return err
+	}
+	after := before
+	for ; err == nil && (after.Revision <= before.Revision || !change.IsInForce(after.Coordinators, after.Parameters, after.Operators, after.OnCallKeys)); after, err = o.client.GetConfiguration(ctx) {
+		time.Sleep(readyPollInterval)
+	}
+	if err != nil {
+		return fmt.Errorf(`the change was not seen in force; it lapses unless the coordinators sign it within two membership leases, so check "network show" and repeat it if needed: %w`, err)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
+	return err
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -12,27 +13,38 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-func parseRoleChange(role config.KeyRole, arguments []string) (*config.Change, error) {
-	keys, err := parseAll("argument", arguments, identity.ParsePeerID)
-	return config.NewRoleChange(role, keys...), err
-}
-
 func newAddOperatorCommand() *cobra.Command {
 	var isOnCall bool
 	command := newChangeCommand("add-operator PEER_ID...", "Let keys sign commands", cobra.RangeArgs(1, config.MaxOperatorCount), func(arguments []string) (*config.Change, error) {
+		keys, err := parseAll("argument", arguments, identity.ParsePeerID)
 		if isOnCall {
-			return parseRoleChange(config.KeyRoleOnCall, arguments)
+			return config.NewRoleChange(config.KeyRoleOnCall, keys...), err
 		}
-		return parseRoleChange(config.KeyRoleOperator, arguments)
+		return config.NewRoleChange(config.KeyRoleOperator, keys...), err
 	})
 	command.Flags().BoolVar(&isOnCall, "on-call", false, `allow only "membership declare-crashed"`)
 	return command
 }
 
 func newRemoveOperatorCommand() *cobra.Command {
-	return newChangeCommand("remove-operator PEER_ID...", "Revoke the keys of operators or of on-call staff", cobra.RangeArgs(1, config.MaxOperatorCount), func(arguments []string) (*config.Change, error) {
-		return parseRoleChange(config.KeyRoleNone, arguments)
-	})
+	var isForced bool
+	command := newSigningCommand("remove-operator PEER_ID...", "Revoke the keys of operators or of on-call staff", cobra.RangeArgs(1, config.MaxOperatorCount),
+		func(command *cobra.Command, o *operator, arguments []string) error {
+			keys, err := parseAll("argument", arguments, identity.ParsePeerID)
+			if err != nil {
+				return markInvalidInput(err)
+			}
+			return o.applyChange(command, config.NewRoleChange(config.KeyRoleNone, keys...), func(before *httpapi.Configuration) error {
+				known := slices.Concat(before.Operators, before.OnCallKeys, before.RemovedKeys)
+				// After a wrong id, the intended key would stay valid. Without operators no coordinator has answered, which the command reports.
+				if index := slices.IndexFunc(keys, func(id identity.PeerID) bool { return !slices.Contains(known, id) }); index >= 0 && !isForced && len(before.Operators) > 0 {
+					return fmt.Errorf(`peer id %s is neither an operator nor an on-call key; see "network operators", or pass --force for a key that only older network files list`, keys[index])
+				}
+				return nil
+			})
+		})
+	command.Flags().BoolVar(&isForced, "force", false, "also remove a key that the coordinators no longer list")
+	return command
 }
 
 // keyList is the output of "network operators".

@@ -92,7 +92,7 @@ func (l *leader) evaluateCommand(command *policy.Command, entry *roster.Entry) (
 	state = l.roster.GetGovernorState()
 	switch {
 	case command.Kind == policy.CommandConfigure:
-		if err = l.checkAssignments(command); err == nil {
+		if err = checkAssignments(command); err == nil {
 			entry.Reconfiguration, err = l.proposeChange(command.Change)
 		}
 	case command.Kind == policy.CommandRevoke:

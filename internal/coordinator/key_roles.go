@@ -40,15 +40,11 @@ func (c *Coordinator) checkSigner(command *policy.Command) *wire.Failure {
 }
 
 // checkAssignments keeps the signer an operator, so that no command leaves the network without a key that works.
-// It refuses to remove an unknown key, since after a typing error the intended one would stay valid.
-func (c *Coordinator) checkAssignments(command *policy.Command) error {
+func checkAssignments(command *policy.Command) error {
 	assignments, err := command.Change.ListAssignments()
 	for _, assignment := range assignments {
-		switch _, isAssigned := c.network.Roles.Find(assignment.ID); {
-		case assignment.ID == command.Operator && assignment.Role != config.KeyRoleOperator:
+		if assignment.ID == command.Operator && assignment.Role != config.KeyRoleOperator {
 			return fmt.Errorf("operator %s cannot give up its own role; sign the command with another operator's key", command.Operator)
-		case assignment.Role == config.KeyRoleNone && !isAssigned && !c.isInAnyFile(assignment.ID):
-			return fmt.Errorf(`peer id %s is neither an operator nor an on-call key; see "network operators"`, assignment.ID)
 		}
 	}
 	return err

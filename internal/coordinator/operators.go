@@ -10,12 +10,6 @@ import (
 // so that one outdated file neither restores a revoked key nor locks out the present one.
 // A leader knows the files of those that follow it.
 func (c *Coordinator) isListedOperator(id identity.PeerID) bool {
-	return c.countListingFiles(id) >= identity.GetMajority(len(c.network.Coordinators))
-}
-
-func (c *Coordinator) isInAnyFile(id identity.PeerID) bool { return c.countListingFiles(id) > 0 }
-
-func (c *Coordinator) countListingFiles(id identity.PeerID) int {
 	count := 0
 	for index, coordinator := range c.network.Coordinators {
 		f := &c.fellows[index]
@@ -23,5 +17,5 @@ func (c *Coordinator) countListingFiles(id identity.PeerID) int {
 			count++
 		}
 	}
-	return count
+	return count >= identity.GetMajority(len(c.network.Coordinators))
 }

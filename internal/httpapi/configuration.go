@@ -19,6 +19,8 @@ type Configuration struct {
 	// Operators is those of the coordinators that answered, as signed commands have changed them.
 	Operators  []identity.PeerID `json:"operators"`
 	OnCallKeys []identity.PeerID `json:"on_call_keys"`
+	// RemovedKeys has those that a command has removed.
+	RemovedKeys []identity.PeerID `json:"removed_keys"`
 	// File is a network file for new peers and coordinators.
 	File string `json:"file"`
 }
@@ -30,7 +32,7 @@ func (a *api) getConfiguration(r *http.Request) (any, error) {
 	}
 	file, err := config.EncodeNetwork(network)
 	response := Configuration{Revision: network.Revision, Coordinators: network.NameEndpoints(network.Coordinators), Parameters: map[string]string{}, Operators: append([]identity.PeerID{}, network.Operators...), File: string(file)}
-	response.OnCallKeys = network.Roles.ListKeys(config.KeyRoleOnCall)
+	response.OnCallKeys, response.RemovedKeys = network.Roles.ListKeys(config.KeyRoleOnCall), network.Roles.ListKeys(config.KeyRoleNone)
 	for _, parameter := range network.ListParameters() {
 		response.Parameters[parameter.Key] = parameter.Value
 	}

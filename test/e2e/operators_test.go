@@ -38,6 +38,7 @@ func TestOperatorsChangeBySignedCommandsAndAnOnCallKeyOnlyDeclaresCrashes(t *tes
 	sign(founderKey, 2, "", "network", "add-operator")
 	sign(founderKey, 2, "unknown parameter", "network", "set", "add_operator="+successor)
 	sign(founderKey, 1, "neither an operator", "network", "remove-operator", successor)
+	sign(founderKey, 0, "", "network", "remove-operator", "--force", successor)
 	sign(founderKey, 1, "its own role", "network", "add-operator", "--on-call", founder)
 	for range 2 {
 		sign(founderKey, 0, "", "network", "add-operator", "--on-call", onCall, onCall)

@@ -78,7 +78,6 @@ func TestRemovedOperatorStaysRemovedAlthoughEveryFileListsIt(t *testing.T) {
 		t.Errorf("the only operator's removal of itself ends with %v", err)
 	}
 	n.MustConfigure(*config.NewRoleChange(config.KeyRoleOperator, successor.ID()))
-	expectCommandResult(n, successor, newRoleCommand(config.KeyRoleNone, virtual.NewKey(-2).ID()), "neither an operator")
 	for range 2 {
 		expectCommandResult(n, successor, newRoleCommand(config.KeyRoleNone, founder), "")
 	}
