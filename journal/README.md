@@ -83,6 +83,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Lookups under overload](admission.md)
 - [Short queues under overload](queue-delay.md)
 - [A limiter that refuses only a lasting excess](limiter.md)
+- [Overload from many occasional clients](occasional-clients.md)
 - [A cold start beyond the cores](cold-start.md)
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
 - [One budget for background work](background-budget.md)

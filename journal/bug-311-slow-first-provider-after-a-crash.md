@@ -10,6 +10,8 @@ State: partly fixed
 
 **Tried.** The [limiter's journal](limiter.md#a-tenth-of-the-servers-crash) has each step. They ended the refusals, and about halved that p99.
 
-**Not tried.** Servers that answer a lookup's first read before other reads.
+With the later rules for [occasional clients](occasional-clients.md), seed 1 has 129 ms before, 203 ms in the first 10 s and 750 ms in the next, when 3.8 of 4 cores are busy.
+
+**Not tried.** Servers that answer a lookup's first read before other reads. It would gain little where the wait is for a core that several servers share.
 
 **Test.** `TestCrashUnderLoadCostsNoLookupOfStoredContent`, whose assertion on the latency is expected to fail.

@@ -41,6 +41,17 @@ Simulated, seed 1, one run each.
 
 `TestManyLimitersKeepASharedQueueShort` bounds the longest of 20,000 latencies at 600 ms. Over five seeds at three times the capacity, that was 582 to 649 ms before and is 578 to 827 ms now; p99 fell from about 280 to 260 ms.
 
+The longest ones belonged to the 3% of the callers that never became overloaded, because the others had shortened the queue first. They refused nothing, and queued their own operations behind a limit of 1.
+
+| The lowest limit of such a caller | Runs over 600 ms, at 3 and 10 times the capacity |
+|---|---|
+| 1 | 6 of 16 |
+| 2 below a delay of 200 ms | 3 of 24 |
+| … and late replies prolong an overload | 3 of 48; the same three |
+| 4 below 200 ms | 2 of 48 |
+| 4 below 250 ms | 0 of 60, with at most 485 ms. But 1,000 simulated clients at 11 times the capacity fell to 1 answer a second. |
+| **… unless a server has refused a priority within 10 s** | the same, since the model's server refuses nothing |
+
 ## Crashed servers were preferred
 
 `TestSlowAbsenceProofsDelayNoFirstProvider` first failed for another reason. After a period of late replies, the estimates of all live servers had risen, and those of three crashed ones had not. Every lookup read those first, one after the other, until the first timeout. A server now ranks by the age of its oldest unanswered query too.

@@ -73,3 +73,21 @@ The first version of the view poll ran at every retry and was free. `TestFailing
 - Counting answers of two consecutive views together would help during a wave. It changes the absence rule for about 20 seeds.
 - Epochs omit the time of each commit, so with coordinators 150 ms apart a hold of 20 s took 33 s (seed 1625). Crediting that time after entries without a change would keep every safety bound that starts at a change. But it gives up the simple rule that no two epochs are further apart than their commits, for timers that are about a tenth long in production.
 - A lookup with an absence quorum waits for a page that one lossy server has announced, up to a request timeout (3 to 6 seeds). That is what finds a record on one holder.
+
+## After the key filter
+
+The key filter seemed to have raised the failed calls from 0.8% to 1.1%. But the targets of overloaded seeds took a withdrawn record's `NOT_FOUND` for a failure, which was 19 of 61 in seeds 4310000 to 4310098. `wayfern-lab seeds` now also counts without the seeds that destroy most disks of some key's replicas. No seed destroys most coordinators' disks.
+
+| Seeds 4310100 to 4310318 | Seeds | Failed calls | Definite |
+|---|---|---|---|
+| all | 219 | 113 of 15,975 | 99.29% |
+| without that loss | 192 | 38 of 14,611 | 99.74% |
+
+Both **miss** 99.9%, and single seeds dominate so small a sample: the first 192 seeds gave 99.96%.
+
+| Cause | Seeds | Calls |
+|---|---|---|
+| Most disks of a key are destroyed | | 75 |
+| After a lasting crash and a power loss, every replica is still verifying its store, and filters prove nothing | 4310298 | 26 |
+| A hold after 3 or 4 servers have gone for good, in which filters prove nothing for those keys | 4310301, 4310145, 4310318 | 11 |
+| No keyspace is complete, and answers expire after ε | 4310140 | 1 |
