@@ -72,7 +72,9 @@ func (d *driver) execute(ctx context.Context, kind policy.CommandKind) (err erro
 }
 
 func (d *driver) waitForPhase(ctx context.Context, phase history.Phase) error {
+	const reportInterval = 30 * time.Second
 	var governor migration.Status
+	reportTime := time.Now()
 	if err := waitUntil(ctx, string(phase), func() (bool, error) {
 		status, err := d.fleet.Operator.GetNetworkStatus()
 		if err != nil {
@@ -80,6 +82,10 @@ func (d *driver) waitForPhase(ctx context.Context, phase history.Phase) error {
 		}
 		governor = migration.Status{}
 		err = json.Unmarshal(status.Governor, &governor)
+		if time.Since(reportTime) >= reportInterval {
+			reportTime = time.Now()
+			d.reportProgress("the phase is %s, and %s is waiting for %s", governor.Phase, phase, governor.WaitingFor)
+		}
 		return governor.Phase.String() == string(phase) && governor.PendingPhase == nil, err
 	}); err != nil {
 		return fmt.Errorf("%w; the next step is waiting for %s", err, governor.WaitingFor)
