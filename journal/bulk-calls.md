@@ -42,6 +42,21 @@ A region also makes room for the next once half of its servers have finished, an
 
 I also gave transfers that no quorum needed the lowest rank at a busy server. Calls then waited longer for them, and the test above stored a quarter fewer ids in time. It was dropped.
 
+## Waiters that have left
+
+The second run on 128 machines stored all 60 million ids, with 2.7 requests a pair. Its calls took either about 3 s, 35 s or 95 s, on fast and slow machines and in both versions alike. Those are multiples of the longest retry delay, 30 s.
+
+Most calls don't need a slow server, and end without it. Their places stay in its queue until their retry time, so it tells everyone to wait for hundreds of writes that never come. Meanwhile new arrivals get its grants. A call whose quorum did need it drew one chance in 30 s.
+
+A waiting transfer now checks each second whether half of its region has finished and one of its cells is still unconfirmed. It then asks again at once, with an hour added to its age.
+
+| 150 servers, 22% of the machines at a 33rd of the speed | Median call | 80% of calls | Half of the ids | `Reserve`s |
+|---|---|---|---|---|
+| before | 34.2 s | 46.7 s | 68.2 s | 13,500 |
+| after | 2.4 s | 3.3 s | 38.3 s | 10,632 |
+
+The ids are offered over 65 s. The other calls are presumably those of the providers on slow machines. My first scenarios of slow servers lasted 8 to 20 s, too short for such a queue to grow.
+
 ## Best-effort writes
 
 In serve-both, v2 is 29% of the main job's copies, and more than doubles the load of each upgraded server. A write of over 16 ids now omits its remaining v2 regions while over a quarter of the provider's last 64 replies report a queue. That postpones those copies to the paced lap, and does not save them. It omits whole regions, because repair would complete a partial write at a higher cost.

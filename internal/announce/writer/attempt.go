@@ -277,6 +277,8 @@ func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
 	}
 }
 
+func (a *regionAttempt) isHalfFinished() bool { return 2*a.acknowledgedCount >= a.serverCount }
+
 func (a *regionAttempt) finishServer() {
 	if a.runningCount--; a.runningCount == 0 {
 		a.finish()

@@ -173,6 +173,9 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
 	r.getUnadmittedCount, r.onGrant = func() int { return t.getUnadmittedCount(r) }, t.applyGrant
+	r.isBlocking = func() bool {
+		return a.isHalfFinished() && slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed })
+	}
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()
@@ -223,7 +226,7 @@ func (t *transfer) finish() {
 		a.addReceipt(t.cells, wire.Receipt{})
 	}
 	if a.finishServer(); e.received != nil && e.receipt.IsAcknowledged && a.canPush {
-		if a.acknowledgedCount++; 2*a.acknowledgedCount >= a.serverCount {
+		if a.acknowledgedCount++; a.isHalfFinished() {
 			a.onHalfFinished()
 		}
 	}

@@ -19,6 +19,10 @@ const (
 	MaxUnthrottledSize = 2000
 	// overdueMargin is added to two round trips for a reply that waits in queues.
 	overdueMargin = 100 * time.Millisecond
+	// blockingCheckInterval is how often a request that waits for a busy server checks whether it holds up a quorum.
+	blockingCheckInterval = time.Second
+	// blockingAge is added to the age of such a request, which ranks it before all others.
+	blockingAge = time.Hour
 )
 
 var (
@@ -67,6 +71,8 @@ type outboundRequest struct {
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
+	// isBlocking, if not nil, reports whether a quorum waits for little else than the request.
+	isBlocking func() bool
 	// onGrant runs when the server has admitted the entries of getUnadmittedCount.
 	onGrant func()
 	// onResult does not run once the sender has stopped.
@@ -74,6 +80,8 @@ type outboundRequest struct {
 
 	reservationID uint64
 	busyCount     int
+	// extraAge is 0 or blockingAge.
+	extraAge time.Duration
 }
 
 func (r *outboundRequest) getFinalSize() int {
@@ -110,7 +118,7 @@ func (s *sender) send(r *outboundRequest) {
 // reserve sends r once its server has admitted entryCount entries.
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
-	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds())}
+	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime + r.extraAge).Milliseconds())}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
 		switch s.unsentCount--; {
@@ -235,7 +243,7 @@ func (s *sender) retryLater(r *outboundRequest, delay time.Duration, busyErr err
 		r.onResult(nil, busyErr)
 	default:
 		s.unsentCount++
-		s.router.AfterFunc(min(delay, remaining), func() {
+		s.waitUnlessBlocking(r, now+min(delay, remaining), func() {
 			s.unsentCount--
 			s.send(r)
 		})
@@ -243,4 +251,22 @@ func (s *sender) retryLater(r *outboundRequest, delay time.Duration, busyErr err
 			r.onBusy()
 		}
 	}
+}
+
+// waitUnlessBlocking runs done at the uptime endTime, or once r begins to block a quorum. Most waiters of a slow
+// server are needed by none and leave before their turn, so the time that it has named is far too long for the others.
+func (s *sender) waitUnlessBlocking(r *outboundRequest, endTime time.Duration, done func()) {
+	delay := endTime - s.router.Uptime()
+	if r.isBlocking == nil || r.extraAge > 0 || delay <= blockingCheckInterval {
+		s.router.AfterFunc(delay, done)
+		return
+	}
+	s.router.AfterFunc(blockingCheckInterval, func() {
+		if s.isStopped || r.isBlocking() {
+			r.extraAge = blockingAge
+			done()
+		} else {
+			s.waitUnlessBlocking(r, endTime, done)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -115,5 +116,33 @@ func TestBulkIntentAsksNoSparesWhileDistantReplicasAnswer(t *testing.T) {
 	}
 	if n.Store(n.OldClient, 200); intentCount != expectedCount {
 		t.Errorf("the intent went to %d replicas, expected %d", intentCount, expectedCount)
+	}
+}
+
+// The busy servers have a queue of 30 s, of writes that began 10 s before the provider's.
+func TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue(t *testing.T) {
+	const queueAge, queueDuration, maxDuration = 10 * time.Second, 30 * time.Second, 3 * time.Second
+	for busyCount, expectedGrantCount := range map[int]int{5: 0, 6: 6} {
+		t.Run(fmt.Sprint(busyCount, " busy servers"), func(t *testing.T) {
+			n, grantCount := newIntentNetwork(t), 0
+			simtest.InterceptRequests(n.GetServers()[:busyCount], func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
+				switch request := request.(type) {
+				case *wire.Intent:
+					request.NeedsGrant = false
+				case *wire.Reserve:
+					if request.EntryCount > 0 && time.Duration(request.AgeMilliseconds)*time.Millisecond < queueAge {
+						send(&wire.ReserveReply{Context: wire.Context{Keyspace: simtest.OldVersion}, RetryMilliseconds: uint16(queueDuration.Milliseconds())})
+						return true
+					}
+					grantCount += min(int(request.EntryCount), 1)
+				}
+				return false
+			})
+			startTime := n.Elapsed()
+			n.Store(n.OldClient, 100)
+			if duration := n.Elapsed() - startTime; duration > maxDuration || grantCount != expectedGrantCount {
+				t.Errorf("the call took %v and passed %d queues, expected at most %v and %d", duration, grantCount, maxDuration, expectedGrantCount)
+			}
+		})
 	}
 }
