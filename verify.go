@@ -36,7 +36,7 @@ type AuditedID struct {
 type VerifyOptions struct {
 	// SampleRatio is the probability that an id is checked. The default is 0.01. It is raised to give about 100 ids.
 	SampleRatio float64
-	// MinHolderCount is the holders below which a record is Thin. The default is a majority of its replicas.
+	// MinHolderCount is the holders below which a record is Thin. The default is a majority of its replicas, and at least 3.
 	MinHolderCount int
 	// OnFailure, if not nil, gets each id that is not held. It runs on the calling goroutine.
 	OnFailure func(AuditedID)

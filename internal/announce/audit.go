@@ -40,7 +40,7 @@ const (
 type AuditOptions struct {
 	// IsSampled may run outside the host's callbacks.
 	IsSampled func(serial uint64) bool
-	// MinHolderCount is a majority of the replicas if it is 0. It is at most all of them.
+	// MinHolderCount is a majority of the replicas, and at least 3, if it is 0.
 	MinHolderCount int
 }
 
@@ -217,7 +217,7 @@ func (id *AuditedID) judgeHolders(minCount int) HolderState {
 	if minCount == 0 {
 		minCount = max(replicaCount/2+1, quorum.MinHolderCount)
 	}
-	switch minCount = max(min(minCount, replicaCount), 1); {
+	switch {
 	case id.HolderCount >= minCount:
 		return Held
 	case id.HolderCount == 0 && id.SilentCount < min(quorum.MinHolderCount, replicaCount):

@@ -24,7 +24,7 @@ func newProvideVerifyCommand() *cobra.Command {
 	v := &verifyCommand{}
 	command := NewAPICommand("verify", "Ask the servers whether they hold a random sample of the provided ids", cobra.NoArgs, v.run)
 	command.Flags().StringVar(&v.sample, "sample", "1%", "`share` of the ids to check; at least about 100 are")
-	command.Flags().IntVar(&v.options.MinHolderCount, "min-holders", 0, "report an id with fewer holders as thin (default: a majority of its replicas)")
+	command.Flags().IntVar(&v.options.MinHolderCount, "min-holders", 0, "report an id with fewer holders as thin (default: a majority of its replicas, and at least 3)")
 	command.Flags().BoolVar(&v.isJSON, "json", false, "print one JSON object for each reported id, and one with the counts")
 	return command
 }

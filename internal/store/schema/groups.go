@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/store"
@@ -10,8 +11,7 @@ import (
 )
 
 // An item without a row in membershipTable is in the unnamed group alone, so a catalog without
-// named groups has none of these tables. Rows name serials, which are never used again: those that
-// outlive their item, after a withdrawal by a release without groups, cannot affect a later one.
+// named groups has none of these tables.
 const (
 	// membershipTable has an empty row for each serial and group name, which may be "".
 	membershipTable table = 'M'
@@ -219,33 +219,24 @@ func (c *Catalog) GetGroupNames(multihashes [][]byte) (names [][]string, err err
 	})
 }
 
-// ListGroup implements store.Groups. It deletes the rows that have outlived their items.
+// ListGroup implements store.Groups.
 func (c *Catalog) ListGroup(name string, minSerial uint64, maxCount int) (multihashes [][]byte, nextSerial uint64, err error) {
-	var stale []uint64
 	prefix := newGroupPrefix(name)
 	err = c.database.View(func(reader kv.Reader) {
 		for key := range reader.Scan(newGroupItemKey(name, minSerial), kv.GetPrefixEnd(prefix)) {
 			serial := decodeNumberKey(reader, key[len(prefix)-1:])
-			if len(multihashes)+len(stale) == maxCount {
+			if len(multihashes) == maxCount {
 				nextSerial = serial
 				return
 			}
-			if multihash, exists := reader.Get(newItemKey(serial)); exists {
-				multihashes = append(multihashes, bytes.Clone(multihash))
-			} else {
-				stale = append(stale, serial)
+			multihash, exists := reader.Get(newItemKey(serial))
+			if !exists {
+				reader.Fail(fmt.Errorf("a group has the serial %d, which the catalog lacks", serial))
+				return
 			}
+			multihashes = append(multihashes, bytes.Clone(multihash))
 		}
 	})
-	if err == nil && len(stale) > 0 {
-		err = c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-			groups := newGroupEditor(reader, batch, stale)
-			for _, serial := range stale {
-				groups.removeItem(serial, scope{isAll: true})
-			}
-			groups.writeSizes()
-		})
-	}
 	return multihashes, nextSerial, err
 }
 

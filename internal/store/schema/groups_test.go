@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/store/kv"
-	"github.com/wayfern/wayfern/internal/store/schema"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -128,32 +126,4 @@ func TestBlockInManyGroupsStaysUntilTheLast(t *testing.T) {
 		storetest.RequireNoError(t, err)
 		model.compare(t, catalog, nil)
 	})
-}
-
-// groupUnawareDatabase drops the mutations of groups while isOld is set, as a release without groups would.
-type groupUnawareDatabase struct {
-	kv.Database
-	isOld bool
-}
-
-func (d *groupUnawareDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
-	return d.Database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		write(reader, batch)
-		*batch = slices.DeleteFunc(*batch, func(mutation kv.Mutation) bool { return d.isOld && mutation.Key[0] < 'a' })
-	})
-}
-
-func TestGroupForgetsWhatAnEarlierReleaseHasWithdrawn(t *testing.T) {
-	database, multihashes := &groupUnawareDatabase{Database: kv.NewMemory()}, newMultihashes(1, 2)
-	catalog, err := schema.OpenCatalog(database)
-	storetest.RequireNoError(t, err)
-	_, err = catalog.GetGroup("pin").Add(multihashes, 1, nil)
-	storetest.RequireNoError(t, err)
-	database.isOld = true
-	_, err = catalog.Remove(multihashes[:1])
-	storetest.RequireNoError(t, err)
-	_, err = catalog.Add(multihashes[:1], 10, nil)
-	storetest.RequireNoError(t, err)
-	database.isOld = false
-	groupModel{string(multihashes[0]): {"": true}, string(multihashes[1]): {"pin": true}}.compare(t, catalog, []string{"pin"})
 }

@@ -53,6 +53,17 @@ func TestAuditTellsMissingFromThinAndUnknown(t *testing.T) {
 	expectAudit(n, n.OldClient, simtest.OldVersion, stateCounts{announce.Held: 7, announce.Thin: 2, announce.Unknown: 1})
 }
 
+func TestAuditKeepsItsMinimumWhenTheNetworkShrinks(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
+	n.Store(n.OldClient, 5)
+	n.Run(time.Second)
+	for range 6 {
+		simtest.Crash(n.SelectServers(1)...)
+		n.Run(5 * n.Config.MembershipLease)
+	}
+	expectAudit(n, n.OldClient, simtest.OldVersion, stateCounts{announce.Thin: 5})
+}
+
 func TestAuditOfAnOldProviderCoversV2AndShowsV1NothingInNewOnly(t *testing.T) {
 	n := simtest.NewNetwork(t, 22, 22)
 	n.MoveToNewOnly()
