@@ -47,6 +47,8 @@ Three networks of `wayfern serve`, each with 40 servers, 10 clients and producti
 - **Yielding after each batch.** It was meant to let workers run. Beside a busy worker the poller then read 32 packets in each time slice of 10 ms, so the queue formed in the kernel, which has no lanes. In `BenchmarkOverload`, over half of the requests beside the overloaded kind failed. No test noticed. A poller now drains its sockets, and the benchmark is back at a p99 of 40 to 49 ms for reads beside writes, against 46 before. `TestBacklogIsReadWithoutYieldingToBusyGoroutines` covers it.
 - **One poller for each thread.** Go divides the threads equally between busy goroutines, so 300 sockets got the share of one worker. With 340 saturated peers on one thread, the p99 of found lookups was 1,324 ms, against 1,057 with 8 sockets for each poller and 954 with one. CPU times were 1,127, 1,156 and 1,185 ms/s (one run).
 
+The lab's comparison also broke, because kad-dht's QUIC needs `ReadFrom`. Its nodes now get a socket that reads as before. Their link delays end on the runtime's timers, up to 1 ms late, and Wayfern's up to 0.25 ms.
+
 In processes with hundreds of peers the pollers gained nothing that could be measured: the scheduler's share fell from 8.8 to 6.1%, and the pollers took as much.
 
 ## First contacts

@@ -39,5 +39,6 @@ func TestCancelledCallsLeaveNoGoroutines(t *testing.T) {
 	runCancelledCalls(1) // starts the goroutines that last as long as the node
 	existing := goleak.IgnoreCurrent()
 	runCancelledCalls(100)
-	goleak.VerifyNone(t, existing)
+	// The process keeps a bounded number of idle workers. One that still runs a task has another top function.
+	goleak.VerifyNone(t, existing, goleak.IgnoreTopFunction("github.com/wayfern/wayfern/internal/transport/workqueue.runGoroutine"))
 }

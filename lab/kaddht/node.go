@@ -28,7 +28,7 @@ import (
 type node struct {
 	spec      world.NodeSpec
 	directory string
-	conn      *link.Conn
+	conn      *link.StandardConn
 	// socket is conn, or the plain socket beneath it.
 	socket net.PacketConn
 	// context ends when the node stops.

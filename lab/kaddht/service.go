@@ -27,7 +27,7 @@ func (s *Service) Start(request worker.Request[worker.Start], _ *world.Started) 
 	n := &node{spec: request.Argument.Spec}
 	var err error
 	if n.directory, err = s.PrepareDisk(n.spec); err == nil {
-		n.conn, err = s.Listen(request.Argument)
+		n.conn, err = s.ListenStandard(request.Argument)
 	}
 	if err != nil {
 		return fmt.Errorf("start node %d: %w", n.spec.ID, err)

@@ -33,11 +33,17 @@ const (
 
 var writeCount atomic.Uint32
 
+type socketFile interface {
+	syscall.Conn
+	Close() error
+}
+
 type platformConn struct {
-	// file is not registered with the runtime's poller.
-	file   *os.File
-	raw    syscall.RawConn
-	isIPv6 bool
+	// file is not registered with the runtime's poller, unless Wrap has set wrappedReader.
+	file          socketFile
+	wrappedReader *reader
+	raw           syscall.RawConn
+	isIPv6        bool
 	// sources is nil without ReplyFromCalledAddress.
 	sources *sourceTable[netip.Addr]
 	// mutex guards isClosed and reader, which is that of the latest ReadPackets.
@@ -56,7 +62,20 @@ func New(conn *net.UDPConn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{address: conn.LocalAddr(), platformConn: platformConn{file: file}}
+	return newConn(file, conn.LocalAddr()), nil
+}
+
+// Wrap is New for a caller that still uses conn, and sets its read deadline. ReadPackets then
+// calls its Receiver on its own goroutine.
+func Wrap(conn *net.UDPConn) *Conn {
+	c := newConn(conn, conn.LocalAddr())
+	r := &reader{conn: c, result: make(chan error, 1)}
+	c.wrappedReader, r.drain = r, r.drainSocket
+	return c
+}
+
+func newConn(file socketFile, address net.Addr) *Conn {
+	c := &Conn{address: address, platformConn: platformConn{file: file}}
 	c.raw, _ = file.SyscallConn()                // fails only for a nil file
 	_ = c.raw.Control(func(descriptor uintptr) { // reads and writes report a closed socket
 		family, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -66,7 +85,7 @@ func New(conn *net.UDPConn) (*Conn, error) {
 		c.canSegment.Store(err == nil)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // else packets have no arrival time
 	})
-	return c, nil
+	return c
 }
 
 // detachSocket returns a duplicate of conn's descriptor, and closes conn. Only that removes

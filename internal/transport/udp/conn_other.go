@@ -15,8 +15,11 @@ type platformConn struct {
 }
 
 // New takes over conn, which the caller must not use afterwards.
-func New(conn *net.UDPConn) (*Conn, error) {
-	return &Conn{address: conn.LocalAddr(), platformConn: platformConn{conn: conn}}, nil
+func New(conn *net.UDPConn) (*Conn, error) { return Wrap(conn), nil }
+
+// Wrap is New for a caller that still uses conn, and sets its read deadline.
+func Wrap(conn *net.UDPConn) *Conn {
+	return &Conn{address: conn.LocalAddr(), platformConn: platformConn{conn: conn}}
 }
 
 // SetReadBuffer follows net.UDPConn.

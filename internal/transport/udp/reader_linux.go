@@ -39,12 +39,14 @@ var readPool = sync.Pool{New: func() any {
 	return b
 }}
 
-// reader is one call of ReadPackets.
+// reader is the state of ReadPackets.
 type reader struct {
 	conn    *Conn
 	receive Receiver
 	watch   *workqueue.Watch
-	result  chan error
+	// drain is the method value of drainSocket, which replaces watch after Wrap.
+	drain  func(descriptor uintptr) (isDone bool)
+	result chan error
 	// isDone means that readPackets has passed a result.
 	isDone bool
 }
@@ -52,6 +54,13 @@ type reader struct {
 // ReadPackets calls receive for each packet, on a poller's goroutine, until a read fails
 // or to the end of the batch in which it returns false.
 func (c *Conn) ReadPackets(receive Receiver) error {
+	if r := c.wrappedReader; r != nil {
+		r.receive, r.isDone = receive, false
+		if err := c.raw.Read(r.drain); err != nil {
+			return err
+		}
+		return <-r.result
+	}
 	r := &reader{conn: c, receive: receive, result: make(chan error, 1)}
 	if err := c.startReader(r); err != nil {
 		return err
@@ -72,6 +81,13 @@ func (c *Conn) startReader(r *reader) (err error) {
 		c.reader = r
 	}
 	return err
+}
+
+func (r *reader) drainSocket(uintptr) (isDone bool) {
+	for hasMore := true; hasMore; {
+		hasMore = r.readPackets()
+	}
+	return r.isDone
 }
 
 // finish makes ReadPackets return err, unless it has a result.

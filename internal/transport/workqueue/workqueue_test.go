@@ -67,6 +67,22 @@ func TestQueuesShareIdleGoroutines(t *testing.T) {
 	})
 }
 
+func TestIdleGoroutinesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // fails if one remains
+		const taskCount = 3 * maxIdleGoroutineCount
+		queue, release := New(taskCount, 0), make(chan struct{})
+		defer queue.Close()
+		for range taskCount {
+			queue.Submit(func() { <-release })
+		}
+		synctest.Wait()
+		close(release)
+		if synctest.Wait(); len(idleGoroutines.inputs) != maxIdleGoroutineCount {
+			t.Errorf("%d goroutines are idle, expected %d", len(idleGoroutines.inputs), maxIdleGoroutineCount)
+		}
+	})
+}
+
 func TestFIFOKeepsOrderAcrossGrowth(t *testing.T) {
 	var fifo FIFO[int]
 	pushedCount, poppedCount := 0, 0

@@ -83,5 +83,9 @@ func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{plainConn: plainConn{Conn: plain}, Gate: &Gate{}, network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
+	return n.newConn(node, plain), nil
+}
+
+func (n *Network) newConn(node world.NodeID, plain *udp.Conn) *Conn {
+	return &Conn{plainConn: plainConn{plain}, Gate: &Gate{}, network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}
 }

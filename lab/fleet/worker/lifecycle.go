@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/lab/fleet/crashfs"
 	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
@@ -38,8 +39,15 @@ func (s *Service) Listen(start Start) (*link.Conn, error) {
 	return s.network.Listen(start.Spec.ID, start.Address)
 }
 
+// ListenStandard is Listen for a node of another system.
+func (s *Service) ListenStandard(start Start) (*link.StandardConn, error) {
+	return s.network.ListenStandard(start.Spec.ID, start.Address)
+}
+
 // SelectSocket returns the socket that a node uses: conn, or the plain one beneath it.
-func (s *Service) SelectSocket(conn *link.Conn) net.PacketConn {
+func (s *Service) SelectSocket(conn interface {
+	Select(isUnshaped bool) net.PacketConn
+}) net.PacketConn {
 	return conn.Select(s.setup.IsUnshaped)
 }
 
@@ -51,6 +59,9 @@ func (s *Service) Start(request Request[Start], started *world.Started) error {
 	}
 	if _, err := s.PrepareDisk(request.Argument.Spec); err != nil {
 		return fmt.Errorf("prepare the disk of node %d: %w", id, err)
+	}
+	if !s.setup.IsCoordinator {
+		s.relaxOnce.Do(workqueue.RelaxMonitor)
 	}
 	i, err := s.startInstance(request.Run, request.Argument)
 	if err != nil {

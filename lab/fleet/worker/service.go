@@ -14,7 +14,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/heap"
-	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -29,6 +28,9 @@ type Service struct {
 	syncs   syncCounter
 	// saveSemaphore is that of every queuedState.
 	saveSemaphore chan struct{}
+
+	// relaxOnce applies the timer slack of a peer's process, which another system's workers do not get.
+	relaxOnce sync.Once
 
 	mutex     sync.Mutex
 	instances map[world.NodeID]*instance
@@ -67,7 +69,6 @@ func (s *Service) SetUp(setup Setup, _ *None) error {
 	if setup.IsCoordinator {
 		heap.Relax()
 	} else {
-		workqueue.RelaxMonitor()
 		heap.LimitShared(context.Background(), s.countPeers)
 	}
 	return nil
