@@ -350,6 +350,12 @@ func (p *pull) isDense() bool {
 	return differenceCount > maxSparseCount || len(p.pending) > maxRangeCount
 }
 
+// isFirstLargeComparison reports whether the first digest of many entries has differed before any pull has ended. Refreshed
+// deadlines change no count, so every source would scan several times only to find that the difference is dense.
+func (p *pull) isFirstLargeComparison() bool {
+	return p.roundCount == 1 && len(p.evidence.sources) == 0 && p.pending[0].Count > keyfilter.MaxSketchedCount
+}
+
 // hasMostEntries reports whether this server lacks less than a quarter of the entries of the pending ranges.
 func (p *pull) hasMostEntries() bool {
 	surplus := 0
@@ -408,7 +414,7 @@ func (p *pull) advance(reply *wire.PullFilterReply) {
 		p.waitForLocks(p)
 	case len(p.pending) == 0:
 		p.finish(nil)
-	case p.stage == stageSparse && (isTruncated || p.isDense()):
+	case p.stage == stageSparse && (isTruncated || p.isDense() || p.isFirstLargeComparison()):
 		p.startStream()
 	case p.stage == stageStream && len(p.evidence.sources) == 0 && p.isDense() && p.hasMostEntries():
 		p.startRecentPasses()
