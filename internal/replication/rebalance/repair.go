@@ -31,15 +31,28 @@ const (
 	maxExtensionCount = 4
 )
 
+// repairDemand is what a round must do. Each includes the previous one.
+type repairDemand uint8
+
+const (
+	// demandSample compares further neighbors only if the sample differs.
+	demandSample repairDemand = iota
+	// demandAll compares all neighbors.
+	demandAll
+	// demandAllSoon also starts early.
+	demandAllSoon
+)
+
+func (r *repair) raiseDemand(demand repairDemand) { r.demand = max(r.demand, demand) }
+
 // repair reconciles with the closest live servers, members or not, so it needs
 // no coordinator.
 type repair struct {
 	timer     *host.Timer
 	startTime time.Duration
 	isRunning bool
-	// isRequested means that the next round should start soon, and isComplete that
-	// it should go on to all neighbors whatever its sample shows.
-	isRequested, isComplete bool
+	// demand is that for the next round.
+	demand repairDemand
 	// isViewStale means that the server has had no lease, or a dead member in its
 	// view, since staleTime.
 	isViewStale bool
@@ -64,7 +77,7 @@ func (rb *Rebalancer) FollowIntervals() {
 
 func (rb *Rebalancer) requestRepair() {
 	network := rb.Router.Network
-	rb.repair.isRequested = true
+	rb.repair.raiseDemand(demandAllSoon)
 	rb.repair.timer.Schedule(max(rb.repair.startTime+network.RepairInterval/earlyRepairDivisor-rb.Router.Uptime(), network.ProbeInterval))
 }
 
@@ -135,9 +148,8 @@ func (rb *Rebalancer) startRepair() {
 		rb.repair.timer.Schedule(min(remaining, host.Jitter(rb.Router, network.RepairInterval/earlyRepairDivisor)))
 		return
 	}
-	isComplete := rb.repair.isRequested || rb.repair.isComplete
-	rb.repair.isComplete = false
-	rb.repair.isRunning, rb.repair.isRequested, rb.repair.startTime = true, false, rb.Router.Uptime()
+	isComplete := rb.repair.demand >= demandAll
+	rb.repair.isRunning, rb.repair.demand, rb.repair.startTime = true, demandSample, rb.Router.Uptime()
 	var neighbors []replica.Neighbor
 	switch usesTable := rb.checkViewStaleness(); {
 	case rb.recovery.IsVerifying() || rb.Member.HasLeft() || rb.recovery.IsCopying():
@@ -162,7 +174,7 @@ func (rb *Rebalancer) startRepair() {
 		session.IsObsolete, rb.repair.sessions[n.Endpoint.ID] = isObsolete, session
 		rb.runRepairSession(session, func(result reconcile.Outcome) {
 			if isComplete = isComplete || result.HasMovedRecords(); result.PulledCount > 0 { // the neighbors before this one may lack those records too
-				rb.repair.isComplete = true
+				rb.repair.raiseDemand(demandAll)
 				rb.HandleNeighborChange()
 			}
 			finish(result)
@@ -171,10 +183,12 @@ func (rb *Rebalancer) startRepair() {
 	compareWithSample(neighbors, repairSampleCount, compare, func() {
 		if isComplete && !rb.isRepairYielding() {
 			compareWithSample(neighbors, max(len(neighbors), 1), compare, rb.finishRepair)
-		} else {
-			rb.repair.isComplete = rb.repair.isComplete || isComplete
-			rb.finishRepair()
+			return
 		}
+		if isComplete {
+			rb.repair.raiseDemand(demandAll)
+		}
+		rb.finishRepair()
 	})
 }
 
@@ -230,7 +244,7 @@ func (rb *Rebalancer) finishRepair() {
 		}
 		rb.repair.isRunning = false
 		rb.repair.timer.Schedule(max(rb.repair.startTime+host.Jitter(rb.Router, rb.Router.Network.RepairInterval*3/4)-rb.Router.Uptime(), rb.Router.Network.ProbeInterval))
-		if rb.repair.isRequested {
+		if rb.repair.demand == demandAllSoon {
 			rb.requestRepair()
 		}
 		rb.handoff.timer.Schedule(max(rb.handoff.startTime+rb.Router.Network.RepairInterval/2-rb.Router.Uptime(), 0))

@@ -108,7 +108,9 @@ func (rb *Rebalancer) newSpreadComparison(newSession func(replica.Neighbor) *rec
 		session := newSession(n)
 		session.GetNeededKeys = rb.spread.getLostKeys
 		rb.runRepairSession(session, func(result reconcile.Outcome) {
-			rb.repair.isComplete = rb.repair.isComplete || !session.IsSkippedIfEmpty && result.HasMovedRecords()
+			if !session.IsSkippedIfEmpty && result.HasMovedRecords() {
+				rb.repair.raiseDemand(demandAll)
+			}
 			finish(result)
 		})
 	}

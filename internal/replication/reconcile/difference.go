@@ -78,7 +78,7 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
 			differences, remaining = append(differences, d.newCompared(&remaining[0], r.cutoff)), remaining[1:]
 		case !part.IsListed:
-		case r.isSelective:
+		case r.form == formSelection:
 			if d, err = s.advanceDecoded(d, r.locals[index].selected, pulled, isTruncated); err != nil {
 				return nil, err
 			}
@@ -104,7 +104,7 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 // checkProgress fails for a reply that would let a server prolong the session without sending records.
 func (r *round) checkProgress(reply *wire.ReconcileReply, pulled *pulledPage) error {
 	sentCount := len(reply.Batch.Entries)
-	if r.isSelective {
+	if r.form == formSelection {
 		sentCount = 0
 		for _, local := range r.locals {
 			sentCount += len(local.selected) - len(pulled.listAbsent(local.selected))

@@ -59,13 +59,13 @@ func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPa
 	case !s.CanPull || len(batch.Entries)+len(batch.Leases) == 0:
 		done(pulled)
 		return
-	case r.isStream && len(batch.Entries) > 0:
+	case r.form == formStream && len(batch.Entries) > 0:
 		s.pullStreamed(r, reply, done)
 		return
 	}
 	validator := s.NewCopyValidator()
 	s.offload(func() (err error) {
-		if pulled.records, err = validator.ParseCopies(batch); r.isSelective {
+		if pulled.records, err = validator.ParseCopies(batch); r.form == formSelection {
 			pulled.nameSelected(r, batch.Leases)
 		}
 		return cmp.Or(err, pulled.checkOrder(r))

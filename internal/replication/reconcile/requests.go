@@ -29,7 +29,7 @@ func (s *Session) sendRound(r *round) {
 		NeedsRecords:   s.CanPull,
 		NeedsSource:    s.NeedsSource,
 		IsUrgent:       s.IsUrgent,
-		IsStream:       r.isStream,
+		IsStream:       r.form == formStream,
 		InvalidEntries: s.invalid.takeUnnamed(),
 		Salt:           r.salt,
 		Parts:          r.parts,
@@ -47,7 +47,7 @@ func (s *Session) sendRound(r *round) {
 	if s.needsCredential {
 		request.Credential = s.credential
 	}
-	if r.isSelective {
+	if r.form == formSelection {
 		request.Selection = &wire.Selection{}
 		for _, local := range r.locals {
 			for _, symbol := range local.selected {
@@ -174,7 +174,7 @@ func (s *Session) limitPage(request wire.Message, r *round) (limited wire.Messag
 		return store, len(store.Batch.Entries)
 	}
 	reconcile, _ := request.(*wire.Reconcile)
-	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID, r.isStream), new(*reconcile)
+	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID, r.form == formStream), new(*reconcile)
 	if !reconcile.NeedsRecords || !r.hasListedPart() {
 		if r.cellCount <= maxSplitCount*sketch.MinCellCount {
 			return reconcile, 0

@@ -21,7 +21,19 @@ const (
 	minStreamCount = 2 * pageSize
 )
 
-// round is one request of a session. Its listed parts are all selective, or none is.
+// listForm is what all listed parts of a round ask for.
+type listForm uint8
+
+const (
+	// formComplement names all local records of a range, and gets the server's others with their leases.
+	formComplement listForm = iota
+	// formStream is formComplement for one range, whose entries come with references to their leases.
+	formStream
+	// formSelection asks for decoded symbols, and offers others.
+	formSelection
+)
+
+// round is one request of a session.
 type round struct {
 	salt  uint64
 	namer *namer
@@ -29,8 +41,8 @@ type round struct {
 	cutoff, now int64
 	parts       []wire.Part
 	// locals has an element for each part.
-	locals                []localPart
-	isSelective, isStream bool
+	locals []localPart
+	form   listForm
 	// pageSize is the records after which the server may truncate its reply. It is set again when the round is sent.
 	pageSize int
 	// dictionary is that of the copies when the round was planned.
@@ -85,7 +97,7 @@ func (r *round) hasListedPart() bool {
 // isFull also ends a round after a large sketch, so that its differences move before the next one is taken.
 func (r *round) isFull() bool {
 	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount ||
-		r.getExpectedCount() >= r.pageSize || r.cellCount >= r.getMaxCellCount()/2 || r.isStream
+		r.getExpectedCount() >= r.pageSize || r.cellCount >= r.getMaxCellCount()/2 || r.form == formStream
 }
 
 func (r *round) getMaxCellCount() int { return min(r.pageSize*cellsPerRecord, sketch.MaxCellCount) }
@@ -233,7 +245,7 @@ func (r *round) addList(s *Session, d *difference, localCount int) (hasRoom bool
 		deficit = max(d.remote.Entries.Count-localCount, 0)
 	}
 	isStream := r.dictionary != nil && d.isStreamed && deficit >= minConfirmedCount/2
-	if r.isSelective || isStream && len(r.parts) > 0 {
+	if r.form == formSelection || isStream && len(r.parts) > 0 {
 		return false, nil
 	}
 	entries, err := s.Local.listEntries(d.bounds, wire.MaxListSize+1, func(*store.IndexEntry) bool { return true })
@@ -241,8 +253,8 @@ func (r *round) addList(s *Session, d *difference, localCount int) (hasRoom bool
 		d.stage = stageStale
 		return false, err
 	}
-	if r.isStream = isStream; isStream {
-		r.salt, r.namer = r.dictionary.salt, newNamer(r.dictionary.salt)
+	if isStream {
+		r.form, r.salt, r.namer = formStream, r.dictionary.salt, newNamer(r.dictionary.salt)
 	}
 	r.addPart(newListedPart(d.bounds, entries, r.namer, r.cutoff), localPart{difference: *d, entries: entries})
 	r.deficit, r.listedDeficit = r.deficit+deficit, r.listedDeficit+deficit
@@ -261,7 +273,7 @@ func (r *round) addSelection(s *Session, d *difference, local *inventory) (hasRo
 		d.stage = stageLeasesMoved
 		return r.addDifference(s, d)
 	}
-	if r.hasListedPart() && !r.isSelective {
+	if r.hasListedPart() && r.form != formSelection {
 		return false, nil
 	}
 	next, selected := *d, d.remoteOnly[:min(len(d.remoteOnly), r.pageSize-r.selectedCount)]
@@ -273,7 +285,7 @@ func (r *round) addSelection(s *Session, d *difference, local *inventory) (hasRo
 		next.localOnly = d.localOnly[count:]
 	}
 	r.addPart(part, localPart{difference: next, entries: offered, selected: selected})
-	if r.isSelective = true; s.CanPull {
+	if r.form = formSelection; s.CanPull {
 		r.deficit += min(max(d.remote.Entries.Count-local.digest.Entries.Count, 0), len(selected))
 	}
 	r.localCount += local.digest.Entries.Count

@@ -70,7 +70,7 @@ func (rc *Reconciler) releaseStreams() {
 	}
 }
 
-// streamedPage is a reply to a round with isStream, on its way to the store.
+// streamedPage is a reply to a round of formStream, on its way to the store.
 type streamedPage struct {
 	session *Session
 	round   *round
@@ -104,7 +104,7 @@ func (s *Session) pullStreamed(r *round, reply *wire.ReconcileReply, done func(*
 func (p *streamedPage) fetchLeases() {
 	s, dictionary, now := p.session, p.round.dictionary, p.session.Router.Uptime()
 	fetch := s.newRound()
-	fetch.salt, fetch.namer, fetch.cutoff, fetch.isSelective = p.round.salt, p.round.namer, p.round.cutoff, true
+	fetch.salt, fetch.namer, fetch.cutoff, fetch.form = p.round.salt, p.round.namer, p.round.cutoff, formSelection
 	indexes, selected, waitEnd := map[uint64]int{}, []uint64(nil), now
 	for index, symbol := range p.reply.References.Symbols {
 		if p.leases[index] == nil {

@@ -69,7 +69,7 @@ func (rv *Recoverer) startCatchUp() {
 	if keys = keys.Subtract(rv.history.subtractDescribed(coverage.Gap{Keys: keys, Epoch: epoch})); keys.IsEmpty() {
 		return // the gap may need no copy; fetchPastView schedules the next attempt
 	}
-	if rv.IsVerifying() {
+	if rv.mustYield(pullCopy) {
 		rv.catchUp.timer.Schedule(rv.Router.GetHedgeDelay())
 		return
 	}

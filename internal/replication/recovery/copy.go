@@ -193,10 +193,9 @@ func (rv *Recoverer) startSourceCopy(all *copies, s source) {
 		session.ViewDelta = view.NewDelta(&run.history.View, session.View) // which has just listed this server
 	}
 	all.startedCount++
-	session.Start(func(result reconcile.Outcome) {
+	rv.startPull(pullCopy, session, func(result reconcile.Outcome) {
 		if !session.IsProbe && result.Source != nil {
 			rv.noteAwaitedPull(all.generation, id, result.ComparedKeys)
-			rv.releasePulledSource(all.generation, session)
 		}
 		if all.requestCount, all.pulledCount = all.requestCount+session.RoundCount, all.pulledCount+result.PulledCount; result.Source == nil {
 			all.failedCount++

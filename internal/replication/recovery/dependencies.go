@@ -17,14 +17,10 @@ import (
 // maxDependencyCount bounds the dependencies that a server inherits. A correct one has those of a few regions.
 const maxDependencyCount = 4 * reconcile.MaxSourceCellCount
 
-// dependencyPullConcurrency bounds the pulls from dependencies at one time.
-const dependencyPullConcurrency = 4
-
 // dependencyUpkeep ends the member's dependencies: by a pull once the store has
 // room, by the server's removal, or when the records have expired.
 type dependencyUpkeep struct {
-	timer     *host.Timer
-	isPulling bool
+	timer *host.Timer
 	// pullTime is the earliest start of the next pulls, and retryCount the rounds since a dependency was added.
 	pullTime   time.Duration
 	retryCount int
@@ -92,27 +88,36 @@ func (rv *Recoverer) checkDependencies() {
 		return holder.Keys.Intersect(relevantKeys)
 	}))
 	rv.locateForeignDependencies()
-	u, listed := &rv.dependencies, rv.selectListed(rv.Member.GetDependencies())
-	if u.isPulling || rv.IsCopying() || rv.Router.Uptime() < u.pullTime {
+	u := &rv.dependencies
+	if rv.Router.Uptime() < u.pullTime {
 		return
 	}
-	u.isPulling, u.pullTime = true, rv.Router.Uptime()+flow.GetBackoff(rv.Router.Network.MembershipLease, rv.Router.Network.RepairInterval, u.retryCount)
+	u.pullTime = rv.Router.Uptime() + flow.GetBackoff(rv.Router.Network.MembershipLease, rv.Router.Network.RepairInterval, u.retryCount)
 	u.retryCount++
-	host.ForEach(len(listed), dependencyPullConcurrency, func(index int, finish func()) {
-		rv.pullDependency(listed[index], finish)
-	}, func() { u.isPulling = false })
+	for _, dependency := range rv.selectListed(rv.Member.GetDependencies()) {
+		rv.queuePull(pullDependency, dependency.Endpoint.ID, func() { rv.pullFromDependency(dependency.Endpoint.ID) })
+	}
 }
 
-func (rv *Recoverer) pullDependency(dependency wire.PossibleHolder, done func()) {
+// pullFromDependency pulls the keys for which this server still depends on the server id.
+func (rv *Recoverer) pullFromDependency(id identity.PeerID) {
+	var dependency wire.PossibleHolder
+	for _, listed := range rv.selectListed(rv.Member.GetDependencies()) {
+		if listed.Endpoint.ID == id {
+			dependency.Endpoint, dependency.Keys = listed.Endpoint, dependency.Keys.Union(listed.Keys)
+		}
+	}
+	if dependency.Keys.IsEmpty() {
+		return
+	}
 	generation := rv.Member.GetGeneration()
-	rv.reconciler.NewPullSession(wire.PurposeCatchUp, dependency.Endpoint, dependency.Keys).Start(func(result reconcile.Outcome) {
+	rv.startPull(pullDependency, rv.reconciler.NewPullSession(wire.PurposeCatchUp, dependency.Endpoint, dependency.Keys), func(result reconcile.Outcome) {
 		rv.Member.SetDependencies(rv.Member.GetDependencies().MapKeys(func(holder wire.PossibleHolder) keyspace.Set {
 			if holder.Endpoint.ID == dependency.Endpoint.ID && generation == rv.Member.GetGeneration() {
 				return holder.Keys.Subtract(result.ComparedKeys)
 			}
 			return holder.Keys
 		}))
-		done()
 	})
 }
 

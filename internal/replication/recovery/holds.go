@@ -18,15 +18,11 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxSuspectPullCount bounds the pulls from suspects at one time. After a power loss, every server of a region is one.
-const maxSuspectPullCount = 8
-
 // holds pulls from the suspects that have returned while others have not. Such a server
 // may be the only listed holder of a record, and an absence quorum can omit it.
 type holds struct {
 	timer *host.Timer
-	// isPulling has the suspects with a session, and isLocating means that a call to a coordinator is in flight.
-	isPulling  map[identity.PeerID]bool
+	// isLocating means that a call to a coordinator is in flight.
 	isLocating bool
 	// returnTimes has when each of those suspects was first seen to be listed again.
 	returnTimes map[identity.PeerID]time.Duration
@@ -89,11 +85,14 @@ func (rv *Recoverer) checkHolds() {
 			continue
 		}
 		rv.holds.returnTimes[suspect.ID] = cmp.Or(previous[suspect.ID], now)
-		if now-rv.holds.returnTimes[suspect.ID] >= rv.Router.Network.MembershipLease && !rv.holds.isPulling[suspect.ID] {
+		if now-rv.holds.returnTimes[suspect.ID] >= rv.Router.Network.MembershipLease {
 			due = append(due, suspect)
 		}
 	}
-	rv.startSuspectPulls(due)
+	rv.Router.Random().Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] }) // so that unreachable suspects block no other
+	for _, suspect := range due {
+		rv.queuePull(pullSuspect, suspect.ID, func() { rv.pullFromSuspect(suspect) })
+	}
 	rv.expediteSuccessors(foreignKeys)
 	if len(foreign) > 0 && !rv.holds.isLocating {
 		rv.holds.isLocating = true
@@ -123,30 +122,27 @@ func (rv *Recoverer) listHeldSuspects(keys keyspace.Set) wire.SuspectList {
 	return rv.Member.GetSuspects().MapKeys(func(suspect wire.Suspect) keyspace.Set { return suspect.Keys.Intersect(keys) })
 }
 
-// startSuspectPulls takes due in random order, so that unreachable suspects block no other.
-func (rv *Recoverer) startSuspectPulls(due wire.SuspectList) {
-	if rv.IsVerifying() {
+// pullFromSuspect pulls the keys that suspect still holds, if it is still listed.
+func (rv *Recoverer) pullFromSuspect(suspect wire.Suspect) {
+	var keys keyspace.Set
+	for _, held := range rv.listHeldSuspects(suspect.Keys) {
+		if held.ID == suspect.ID && held.Incarnation == suspect.Incarnation {
+			keys = keys.Union(held.Keys)
+		}
+	}
+	returned := suspect.FindListing(rv.Member.FindRegionView(suspect.ID))
+	if returned == nil || keys.IsEmpty() {
 		return
 	}
-	if freeCount := maxSuspectPullCount - len(rv.holds.isPulling); len(due) > freeCount {
-		rv.Router.Random().Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
-		due = due[:freeCount]
-	}
-	for _, suspect := range due {
-		rv.pullFromSuspect(suspect.FindListing(rv.Member.FindRegionView(suspect.ID)), suspect.Keys)
-	}
-}
-
-func (rv *Recoverer) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 	endpoint, pulled := returned.Endpoint, rv.getPulledSuspects()
 	generation, pull := rv.Member.GetGeneration(), rv.reconciler.NewPullSession(wire.PurposeCatchUp, endpoint, keys)
 	release := func(released keyspace.Set) {
-		if delete(rv.holds.isPulling, endpoint.ID); generation == rv.Member.GetGeneration() {
+		if generation == rv.Member.GetGeneration() {
 			rv.Member.ReleaseSuspect(returned, released)
 		}
 	}
-	rv.holds.isPulling[endpoint.ID], pull.GetNeededKeys = true, rv.Member.GetHeldKeys
-	pull.Start(func(result reconcile.Outcome) {
+	pull.GetNeededKeys = rv.Member.GetHeldKeys
+	rv.startPull(pullSuspect, pull, func(result reconcile.Outcome) {
 		if errors.Is(result.Err, store.ErrQuota) && rv.Member.CanCopy() {
 			rv.findReleasedKeys(keys, release)
 		} else {
@@ -160,7 +156,6 @@ func (rv *Recoverer) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 
 // releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect.
 func (rv *Recoverer) releasePulledSource(generation uint64, pull *reconcile.Session) {
-	rv.logPull(generation, pull)
 	pulled, id, result := rv.getPulledSuspects(), pull.Server.ID, pull.Outcome
 	if pulled.view != pull.View || pulled.generation != generation || result.Source == nil {
 		return

@@ -19,6 +19,7 @@ type Recoverer struct {
 	OnDeferralUpdate func()
 
 	reconciler   *reconcile.Reconciler
+	pulls        pullQueue
 	history      history
 	catchUp      catchUp
 	deferrals    deferrals
@@ -32,11 +33,12 @@ type Recoverer struct {
 func New(local *replica.Replica, reconciler *reconcile.Reconciler) *Recoverer {
 	rv := &Recoverer{Replica: local, reconciler: reconciler}
 	rv.history.timer, rv.history.removalTimer = host.NewTimer(rv.Router, rv.updateHistory), host.NewTimer(rv.Router, rv.refreshRemovals)
+	rv.pulls.timer = host.NewTimer(rv.Router, rv.startWaitingPulls)
 	rv.catchUp.timer = host.NewTimer(rv.Router, rv.startCatchUp)
 	rv.deferrals.timer, rv.deferrals.view = host.NewTimer(rv.Router, rv.updateDeferrals), rv.Member.GetView()
 	rv.verifier.timer, rv.verifier.checkTimer = host.NewTimer(rv.Router, rv.startVerificationPass), host.NewTimer(rv.Router, rv.checkVerification)
 	rv.pullLog = pullLog{startTime: rv.Router.Uptime(), process: rv.Member.GetGeneration(), restarts: map[identity.PeerID]restartBound{}}
-	rv.holds = holds{timer: host.NewTimer(rv.Router, rv.checkHolds), isPulling: map[identity.PeerID]bool{}}
+	rv.holds = holds{timer: host.NewTimer(rv.Router, rv.checkHolds)}
 	rv.holds.expiry.scans = map[diskID]historyScan{}
 	rv.dependencies.timer = host.NewTimer(rv.Router, rv.checkDependencies)
 	return rv

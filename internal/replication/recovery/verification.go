@@ -29,8 +29,6 @@ type verifier struct {
 	timer, checkTimer *host.Timer
 	// run is nil while nothing is withheld.
 	run *verifierRun
-	// pulls is the running ones, without probes.
-	pulls []*reconcile.Session
 }
 
 // verifierRun has the pulls since the latest shrink, in one generation.
@@ -225,7 +223,7 @@ func (rv *Recoverer) selectGainedKeys(previous, current coverage.Map) (keys keys
 
 func (rv *Recoverer) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
 	state, pull := run.getSource(endpoint.ID), rv.reconciler.NewPullSession(wire.PurposeCatchUp, endpoint, keys)
-	pull.NeedsSource, pull.HasPriority, pull.Awaited = true, true, run.awaited
+	pull.NeedsSource, pull.Awaited = true, run.awaited
 	if past, _ := rv.findGapView(keys.Intersect(rv.Member.GetKeys())); run.passCount == 1 && past != nil && past.FindMember(rv.Self) == nil {
 		pull.ViewDelta = view.NewDelta(past, pull.View) // which has just listed this server
 	}
@@ -241,9 +239,7 @@ func (rv *Recoverer) pullForVerification(run *verifierRun, endpoint identity.End
 		rv.verifier.checkTimer.Schedule(rv.Router.GetHedgeDelay() / 4)
 	}
 	state.runningCounts[endpoint]++
-	rv.verifier.pulls = append(rv.verifier.pulls, pull)
-	pull.Start(func(result reconcile.Outcome) {
-		rv.verifier.pulls = slices.DeleteFunc(rv.verifier.pulls, func(other *reconcile.Session) bool { return other == pull })
+	rv.startPull(pullVerification, pull, func(result reconcile.Outcome) {
 		switch {
 		case errors.Is(result.Err, store.ErrQuota):
 			state.refusedKeys = state.refusedKeys.Union(keys)
@@ -255,7 +251,6 @@ func (rv *Recoverer) pullForVerification(run *verifierRun, endpoint identity.End
 		case result.Err == nil:
 			state.pulledKeys = state.pulledKeys.Union(result.ComparedKeys)
 			rv.countDeparted(run, result)
-			rv.releasePulledSource(run.generation, pull)
 			rv.countPullAsCopy(run.generation, pull)
 			if rv.verifier.run != run {
 				rv.noteAwaitedPull(run.generation, endpoint.ID, result.ComparedKeys)
@@ -278,19 +273,6 @@ func (rv *Recoverer) noteAwaitedPull(generation uint64, id identity.PeerID, keys
 			state.handedOffKeys = state.handedOffKeys.Union(keys)
 		}
 	}
-}
-
-// IsVerifying reports whether more than SpareCount pulls of a verification are making progress. Other comparisons
-// wait meanwhile: they would move the same records, and delay the verifications that all servers' copies need.
-func (rv *Recoverer) IsVerifying() bool {
-	sources := map[identity.PeerID]bool{}
-	for _, pull := range rv.verifier.pulls {
-		isNew := rv.verifier.run != nil && rv.Router.Uptime()-rv.verifier.run.startTime < rv.Router.Network.RequestTimeout
-		if pull.IsAnswered() || isNew && pull.Received == nil {
-			sources[pull.Server.ID] = true
-		}
-	}
-	return len(sources) > quorum.SpareCount
 }
 
 // locateSource asks a coordinator about a source that the server's own view cannot describe.

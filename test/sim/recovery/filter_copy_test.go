@@ -145,6 +145,73 @@ func TestFilterCopyMovesEachDifferenceAboutOnce(t *testing.T) {
 	}
 }
 
+// observeFilterScans counts, by caller, the requests that make a server scan its filter, and adds up the entries of the replies.
+func observeFilterScans(n *simtest.Network) (scanCounts map[identity.Endpoint]int, entryCount *int) {
+	scanCounts, entryCount = map[identity.Endpoint]int{}, new(int)
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isPull := message.(*wire.PullFilter); isPull && len(request.Probes) > 0 {
+			scanCounts[from]++
+		} else if reply, isReply := message.(*wire.PullFilterReply); isReply {
+			*entryCount += len(reply.Difference.Entries)
+		}
+	}
+	return scanCounts, entryCount
+}
+
+// The joins are an epoch apart, so most servers miss a view, and most joiners are replicas of each other.
+func TestWaveOfJoinsStreamsEachFilterEntryAboutOnce(t *testing.T) {
+	const entryCount, joinCount = 100_000, 12
+	n := newCoveredNetwork(t, 20, simtest.UseProductionLeases)
+	sources := n.GetServers()
+	mergeFilters(n, sources, newAgedEntries(n, entryCount, 0.98)...)
+	isCoordinator := func(endpoint identity.Endpoint) bool {
+		return slices.ContainsFunc(n.Coordinators, func(coordinator *simulation.Node) bool { return coordinator.Endpoint == endpoint })
+	}
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if isCoordinator(from) {
+			return 600 * time.Millisecond, true
+		}
+		return 100 * time.Millisecond, true
+	}
+	scanCounts, movedCount := observeFilterScans(n)
+	var joiners []*simulation.Node
+	for range joinCount {
+		joiners = append(joiners, n.AddPeer(config.RoleServer, simtest.OldVersion))
+		n.Run(n.Config.EpochInterval / 2)
+	}
+	waitForFilterCoverage(n, time.Minute, n.GetServers()...)
+	storedCount := 0
+	for _, joiner := range joiners {
+		deadlineCount, _ := getFilter(joiner).GetCounts()
+		storedCount += deadlineCount
+	}
+	if t.Logf("%d entries moved for %d stored ones", *movedCount, storedCount); *movedCount > storedCount*5/4 {
+		t.Error("expected at most a quarter more")
+	}
+	for _, source := range sources {
+		if count := scanCounts[source.Endpoint]; count > 0 {
+			t.Errorf("%s, which has gained no key, has asked for %d scans", source.Name, count)
+		}
+	}
+}
+
+func TestLastingFilterGapCausesNoRepeatedScans(t *testing.T) {
+	n := newCoveredNetwork(t, 20)
+	muteFilters(n.GetServers()[:11])
+	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
+	expectFilterGapFor(n, 20*time.Second, joiner)
+	scanCount := 0
+	simtest.InterceptRequests(n.GetServers()[11:20], func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		if pull, isPull := request.(*wire.PullFilter); isPull && len(pull.Probes) > 0 {
+			scanCount++
+		}
+		return false
+	})
+	if expectFilterGapFor(n, time.Minute, joiner); scanCount > 0 {
+		t.Errorf("the sources that had been pulled have scanned their filters %d more times, expected 0", scanCount)
+	}
+}
+
 // During writes, each server has entries that have not reached the others yet.
 func TestFilterPullFindsScatteredDifferencesInFewRequests(t *testing.T) {
 	n := newCoveredNetwork(t, 12, simtest.UseProductionLeases)

@@ -132,6 +132,23 @@ func TestJoinSendsEachLeaseOnce(t *testing.T) {
 	}
 }
 
+func TestFewSourcesTakePartInALargeCopy(t *testing.T) {
+	const recordCount, maxSourceCount = 20_000, 5
+	n, servers := newUnrepairedNetwork(t)
+	plantMany(n, recordCount, servers)
+	isSplit := map[*simulation.Node]bool{}
+	filterRequests(servers, func(server *simulation.Node, request *wire.Reconcile) bool {
+		if len(request.Parts) > 1 {
+			isSplit[server] = true
+		}
+		return true
+	})
+	expectEntryCount(n, joinAndCatchUp(n), recordCount)
+	if len(isSplit) == 0 || len(isSplit) > maxSourceCount {
+		t.Errorf("%d of %d sources have compared parts of their keys, expected 1 to %d", len(isSplit), len(servers), maxSourceCount)
+	}
+}
+
 // preferForgers makes the first of servers the source. The first forgerCount answer first, so they are the witnesses if there are enough.
 func preferForgers(n *simtest.Network, servers []*simulation.Node, forgerCount int) {
 	preferSource(n, servers, servers[0])
