@@ -11,8 +11,8 @@ const (
 	// MaxSketchedCount bounds the entries, and so the memory and time, of one sketch.
 	MaxSketchedCount = 1 << 17
 	// entriesPerDifference is the sent entries that cost as much as one difference in a sketch.
-	entriesPerDifference = 5
-	// maxResentCount is the entries of a range up to which the server sends them all if the counts differ by a fifth.
+	entriesPerDifference = 8
+	// maxResentCount is the entries of a range up to which the server sends them all if the counts differ by an eighth.
 	// A larger range is split first, unless the caller has under 1/minSplitShare: what it lacks is often contiguous.
 	maxResentCount, minSplitShare = 1 << 14, 8
 	// minPreallocatedCount is the entries from which a reply is likely to fill its page.
@@ -57,12 +57,15 @@ type OpenProbe struct {
 	Index int
 	// DifferenceCount is an estimate if the probe has a sketch, and otherwise a lower bound.
 	DifferenceCount int
+	// Count is that of the server's own Part.
+	Count int
 }
 
 // Code implements codec.Value.
 func (p *OpenProbe) Code(c *codec.Codec) {
 	codec.Uint(c, &p.Index)
 	codec.Uint(c, &p.DifferenceCount)
+	codec.Uint(c, &p.Count)
 }
 
 // Difference answers another server's probes, which are in ascending order.
@@ -84,8 +87,12 @@ func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference
 		return len(difference.Entries) < maxCount
 	}
 	for index, probe := range probes {
-		if differenceCount := s.visitNeeded(probe, add); differenceCount > 0 {
-			difference.Open = append(difference.Open, OpenProbe{index, differenceCount})
+		own := probe.Part
+		if probe.Count > 0 {
+			own = s.ComputePart(probe.Range)
+		}
+		if differenceCount := s.visitNeeded(probe, own, add); differenceCount > 0 {
+			difference.Open = append(difference.Open, OpenProbe{index, differenceCount, own.Count})
 		}
 		if len(difference.Entries) == maxCount {
 			return difference
@@ -97,12 +104,12 @@ func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference
 
 // visitNeeded visits, in ascending order, at least the entries that the caller of probe lacks, until visit
 // returns false. If a further probe would find those at less cost, it returns the number of differences instead.
-func (s *Selection) visitNeeded(probe Probe, visit func(Entry) bool) (differenceCount int) {
+// own is the local digest of the range, unless the caller has nothing there.
+func (s *Selection) visitNeeded(probe Probe, own Part, visit func(Entry) bool) (differenceCount int) {
 	if probe.Count == 0 {
 		s.scan(probe.Range, visit)
 		return 0
 	}
-	own := s.ComputePart(probe.Range)
 	switch differenceCount = max(own.Count-probe.Count, probe.Count-own.Count, 1); {
 	case own == probe.Part || own.Count == 0:
 		return 0

@@ -14,7 +14,7 @@ const (
 	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
 	MaxListedCount = 4096
 	// MaxTotalCellCount bounds the sum of Part.CellCount in a Reconcile.
-	MaxTotalCellCount = 2 * sketch.MaxCellCount
+	MaxTotalCellCount = 16 * sketch.MaxCellCount
 	// MaxSelectorCount is the most symbols that a Reconcile selects.
 	MaxSelectorCount = 512
 	// MaxInvalidCount is the most invalid entries that it names.

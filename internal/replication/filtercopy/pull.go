@@ -29,6 +29,8 @@ const (
 	maxRangeCount = wire.MaxFilterProbeCount / 16
 	// maxSparseCount is the estimated differences up to which a pull is no stream.
 	maxSparseCount = 2048
+	// maxRequestCellCount is about 400 kB.
+	maxRequestCellCount = 8 * sketch.MaxCellCount
 	// maxSketchCount is the sketches of one range after which it is split.
 	maxSketchCount = 3
 	// maxRoundCount ends a pull from a server that makes up entries.
@@ -48,7 +50,9 @@ type pendingRange struct {
 	keyfilter.Part
 	// differenceCount is the server's estimate, or 0 if it has not compared the range.
 	differenceCount int
-	sketchCount     int
+	// surplus is by how much the local count exceeded the server's then.
+	surplus     int
+	sketchCount int
 	// isStreamed marks the rest of a range of which the server sends every entry, so that it needs no digest.
 	isStreamed bool
 }
@@ -67,6 +71,7 @@ func (r *pendingRange) getCellCount() int {
 type round struct {
 	probes       []keyfilter.Probe
 	sketchCounts []int
+	cellCount    int
 }
 
 // newRound describes ranges. It blocks.
@@ -76,6 +81,7 @@ func newRound(local *keyfilter.Selection, ranges []pendingRange) (r round) {
 		switch cellCount := pending.getCellCount(); {
 		case cellCount > 0:
 			r.probes, r.sketchCounts = append(r.probes, local.NewSketchProbe(pending.Range, cellCount)), append(r.sketchCounts, pending.sketchCount+1)
+			r.cellCount += cellCount
 		case pending.isStreamed:
 			parts = append(parts, keyfilter.Part{Range: pending.Range})
 		case pending.differenceCount > 0:
@@ -119,8 +125,10 @@ type pull struct {
 	remainingKeys keyspace.Set
 	stage         stage
 	pageSize      int
-	roundCount    int
-	retryCount    int
+	// maxCellCount ends a request. It grows while the replies are fast.
+	maxCellCount int
+	roundCount   int
+	retryCount   int
 }
 
 // stage is how a pull treats its present keys.
@@ -146,7 +154,7 @@ func (c *Copier) startPull(server identity.Endpoint, keys keyspace.Set, scope sc
 		done(errors.New("this server has no view"))
 		return
 	}
-	p := &pull{Copier: c, server: server, keys: keys, scope: scope, startTime: c.Router.Uptime(), view: v, done: done, pageSize: minPageSize, pulled: coverage.Map{}.Add(keys, coverage.Interval{Last: v.Epoch - 1})}
+	p := &pull{Copier: c, server: server, keys: keys, scope: scope, startTime: c.Router.Uptime(), view: v, done: done, pageSize: minPageSize, maxCellCount: sketch.MaxCellCount, pulled: coverage.Map{}.Add(keys, coverage.Interval{Last: v.Epoch - 1})}
 	if floor, _ := c.Member.GetFilterFloor(); floor > v.Epoch && floor <= c.Member.GetKnownEpoch() && c.getRestartWait() <= 0 {
 		p.pulled = p.pulled.Add(keys.Intersect(c.Member.GetKeys()), coverage.Interval{Last: floor - 1})
 	}
@@ -229,7 +237,7 @@ func (p *pull) sendNextRound() {
 		return
 	}
 	count := 0
-	for cellCount := 0; count < min(len(p.pending), maxRangeCount) && cellCount < sketch.MaxCellCount; count++ {
+	for cellCount := 0; count < min(len(p.pending), maxRangeCount) && cellCount < p.maxCellCount; count++ {
 		cellCount += p.pending[count].getCellCount()
 	}
 	ranges, local := p.pending[:count], p.local
@@ -276,6 +284,11 @@ func (p *pull) send(r round) {
 			p.pageSize = maxSparseCount
 		} else if p.renewLock(p); p.stage != stageSparse && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
 			p.pageSize = min(4*p.pageSize, maxPageSize)
+		}
+		if duration := p.Router.Uptime() - sendTime; duration > timeout/2 {
+			p.maxCellCount = max(p.maxCellCount/2, sketch.MaxCellCount)
+		} else if duration < timeout/4 && r.cellCount >= p.maxCellCount {
+			p.maxCellCount = min(2*p.maxCellCount, maxRequestCellCount)
 		}
 		if limit := p.NewCopyValidator().MaxDeadline + (p.Router.Network.GetDeadlineMargin() + time.Second).Milliseconds(); limitTimes(reply, limit) {
 			p.source = nil // if it is honest, its entries outlast the ones that are merged here
@@ -327,7 +340,7 @@ func (p *pull) addPending(r round, difference *keyfilter.Difference) error {
 		case isOpen && probe.Count <= keyfilter.MaxUnsplitCount:
 			return fmt.Errorf("the reply leaves a range of %d entries open, expected more than %d", probe.Count, keyfilter.MaxUnsplitCount)
 		case isOpen:
-			added, open = append(added, pendingRange{Part: probe.Part, differenceCount: min(max(open[0].DifferenceCount, 1), probe.Count), sketchCount: r.sketchCounts[index]}), open[1:]
+			added, open = append(added, pendingRange{Part: probe.Part, differenceCount: min(max(open[0].DifferenceCount, 1), probe.Count), surplus: probe.Count - min(open[0].Count, probe.Count), sketchCount: r.sketchCounts[index]}), open[1:]
 		case probe.Last > difference.Last:
 			isStreamed := probe.First <= difference.Last && probe.Sketch == nil
 			probe.First = max(probe.First, difference.Last+1)
@@ -341,19 +354,27 @@ func (p *pull) addPending(r round, difference *keyfilter.Difference) error {
 	return nil
 }
 
-// isDense reports whether the pending ranges have so many differences that other sources would send the same.
+// isDense reports whether this server may lack so many entries of the pending ranges that other sources would send the same.
 func (p *pull) isDense() bool {
-	differenceCount := 0
+	differenceCount, rangeCount := 0, 0
 	for _, pending := range p.pending {
-		differenceCount += pending.differenceCount
+		if 2*pending.surplus <= pending.differenceCount {
+			differenceCount, rangeCount = differenceCount+pending.differenceCount, rangeCount+1
+		}
 	}
-	return differenceCount > maxSparseCount || len(p.pending) > maxRangeCount
+	return differenceCount > maxSparseCount || rangeCount > maxRangeCount
+}
+
+// isNeedlessLaggard reports whether the first reply shows a server that lacks many entries, and for which another may stand in.
+// A sketch costs as much for those entries as for the ones that it brings.
+func (p *pull) isNeedlessLaggard() bool {
+	return p.roundCount == 1 && p.scope == scopeFew && p.source != nil && p.pending[0].surplus > maxSparseCount && p.evidence.countPulls(p.server.ID) == 0
 }
 
 // isFirstLargeComparison reports whether the first digest of many entries has differed before any pull has ended. Refreshed
 // deadlines change no count, so every source would scan several times only to find that the difference is dense.
 func (p *pull) isFirstLargeComparison() bool {
-	return p.roundCount == 1 && len(p.evidence.sources) == 0 && p.pending[0].Count > keyfilter.MaxSketchedCount
+	return p.roundCount == 1 && len(p.evidence.sources) == 0 && p.pending[0].Count > keyfilter.MaxSketchedCount && p.pending[0].surplus <= maxSparseCount
 }
 
 // hasMostEntries reports whether this server lacks less than a quarter of the entries of the pending ranges.
@@ -413,6 +434,10 @@ func (p *pull) advance(reply *wire.PullFilterReply) {
 	case len(p.pending) == 0 && !p.remainingKeys.IsEmpty():
 		p.waitForLocks(p)
 	case len(p.pending) == 0:
+		p.finish(nil)
+	case p.isNeedlessLaggard():
+		p.pulled = nil
+		p.roundTimer.Schedule(p.Router.GetHedgeDelay())
 		p.finish(nil)
 	case p.stage == stageSparse && (isTruncated || p.isDense() || p.isFirstLargeComparison()):
 		p.startStream()

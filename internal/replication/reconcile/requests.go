@@ -138,7 +138,7 @@ func callServer[R wire.Message](s *Session, request wire.Message, r *round, reco
 			s.busyCount, s.timeoutCount = 0, 0
 			s.traffic.addMessage(reply)
 			if pulled, isPull := any(reply).(*wire.ReconcileReply); isPull {
-				expectedCount = max(len(pulled.Batch.Entries), len(pulled.Batch.Leases))
+				expectedCount = max(len(pulled.Batch.Entries), len(pulled.Batch.Leases), r.surplusCellCount/cellsPerRecord)
 			}
 			s.notePage(expectedCount, s.Router.Uptime()-sendTime)
 			next(reply, nil)

@@ -55,6 +55,10 @@ type round struct {
 	consumedCount int
 	// These are the sums over the parts.
 	localCount, listedCount, selectedCount, cellCount int
+	// surplusCellCount is the part of cellCount for ranges in which a session that only pulls has most of the differences.
+	surplusCellCount int
+	// maxTotalCellCount takes about as long to send as the server's streamed pages.
+	maxTotalCellCount int
 	// deficit is a lower bound of the records to pull in those ranges, and
 	// listedDeficit of those in the reply.
 	deficit, listedDeficit int
@@ -70,10 +74,12 @@ type localPart struct {
 }
 
 func (s *Session) newRound() *round {
-	return &round{
+	r := &round{
 		salt: s.salt, namer: newNamer(s.salt), cutoff: s.Local.cutoff, now: s.Router.Now().UnixMilli(), dictionary: s.streams.dictionary,
 		pageSize: s.downloads.pageLimits.getPageSize(s.Server.ID, false),
 	}
+	r.maxTotalCellCount = min(s.downloads.pageLimits.getPageSize(s.Server.ID, true)*cellsPerRecord, wire.MaxTotalCellCount-sketch.MaxCellCount)
+	return r
 }
 
 func (r *round) addPart(part wire.Part, local localPart) {
@@ -95,9 +101,11 @@ func (r *round) hasListedPart() bool {
 }
 
 // isFull also ends a round after a large sketch, so that its differences move before the next one is taken.
+// Sketches that mostly show what the server lacks move little, and such a server is often slow and asks for long pauses.
 func (r *round) isFull() bool {
 	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount ||
-		r.getExpectedCount() >= r.pageSize || r.cellCount >= r.getMaxCellCount()/2 || r.form == formStream
+		r.getExpectedCount() >= r.pageSize || r.cellCount-r.surplusCellCount >= r.getMaxCellCount()/2 || r.cellCount >= r.maxTotalCellCount ||
+		r.form == formStream
 }
 
 func (r *round) getMaxCellCount() int { return min(r.pageSize*cellsPerRecord, sketch.MaxCellCount) }
@@ -207,7 +215,9 @@ func (r *round) addComparison(s *Session, d *difference, local wire.Digest, diff
 	if cellCount <= r.getMaxCellCount() && d.sketchCount < maxSketchCount {
 		next := d.newStale(d.bounds)
 		next.sketchCount = d.sketchCount + 1
-		r.addDigest(next, local, cellCount)
+		if r.addDigest(next, local, cellCount); !s.CanPush && 2*(localCount-d.remote.Entries.Count) > differenceCount {
+			r.surplusCellCount += cellCount
+		}
 		return true, nil
 	}
 	partCount := 2

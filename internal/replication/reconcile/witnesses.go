@@ -20,7 +20,9 @@ const (
 	// minConfirmedCount is the claims whose verification costs as much as asking the witnesses.
 	minConfirmedCount = 128
 	// maxWaveCount bounds how often a page asks other witnesses in place of those that have failed.
-	maxWaveCount = 2
+	maxWaveCount = 3
+	// spareWitnessCount is the further witnesses of each later wave. Under bulk writes each lacks other entries.
+	spareWitnessCount = 2
 	// witnessTimeoutDivisor shortens the request timeout, since verifying a page takes only about 150 ms.
 	witnessTimeoutDivisor = 4
 	maxWitnessCount       = 256
@@ -142,7 +144,7 @@ func (c *confirmation) listDoubted() (indexes []int) {
 	return indexes
 }
 
-// askWitnesses brings each key of the page to neededCount witnesses that have not failed.
+// askWitnesses brings each key of the page to at least neededCount witnesses that have not failed.
 func (c *confirmation) askWitnesses() {
 	s, doubted := c.session, c.listDoubted()
 	if c.waveCount++; len(doubted) < minConfirmedCount || c.waveCount > maxWaveCount {
@@ -152,11 +154,12 @@ func (c *confirmation) askWitnesses() {
 	first, last := c.page.Records[0].Position, c.page.Records[len(c.page.Records)-1].Position
 	pageKeys := s.Local.Keys.Intersect(keyspace.NewPrefix(first, min(first.CountCommonBits(&last), 8*offsetSize)).Set())
 	overlay := keyspace.NewOverlay(MaxCombinedNodeCount)
+	witnessCount := c.neededCount + (c.waveCount-1)*spareWitnessCount
 	overlay.TryAdd(c.confirmedKeys...) // the previous wave has checked these
 	var asked []*witness
 	askedKeys := slices.Clone(c.confirmedKeys)
 	c.unasked = slices.DeleteFunc(c.unasked, func(w *witness) bool {
-		keys := w.keys.Intersect(pageKeys).Subtract(keyspace.SelectAtLeast(c.neededCount, askedKeys))
+		keys := w.keys.Intersect(pageKeys).Subtract(keyspace.SelectAtLeast(witnessCount, askedKeys))
 		if next, exists := keys.FindNext(first); !exists || next.Compare(last) > 0 || !overlay.TryAdd(keys) {
 			return false
 		}

@@ -11,7 +11,9 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication/reconcile"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -146,6 +148,25 @@ func TestFewSourcesTakePartInALargeCopy(t *testing.T) {
 	expectEntryCount(n, joinAndCatchUp(n), recordCount)
 	if len(isSplit) == 0 || len(isSplit) > maxSourceCount {
 		t.Errorf("%d of %d sources have compared parts of their keys, expected 1 to %d", len(isSplit), len(servers), maxSourceCount)
+	}
+}
+
+// Each request to a busy server costs its pause, of up to 4 s.
+func TestPullFromALaggardTakesFewRequests(t *testing.T) {
+	const sharedCount, surplusCount, maxRequestCount = 90_000, 30_000, 10
+	n, servers := newUnrepairedNetwork(t)
+	puller, laggard := servers[0], servers[1]
+	plantMany(n, sharedCount, servers[:2])
+	plantMany(n, surplusCount, servers[:1])
+	plantMany(n, 20, servers[1:2])
+	var session *reconcile.Session
+	n.RunAll(servers[:1], func(_ *simulation.Node, done func(error)) {
+		session = puller.Peer.GetHolder(simtest.OldVersion).NewPullSession(wire.PurposeCatchUp, laggard.Endpoint, keyspace.FullSet())
+		session.Start(func(result reconcile.Outcome) { done(result.Err) })
+	})
+	expectEntryCount(n, puller, sharedCount+surplusCount+20)
+	if t.Logf("the pull took %d requests", session.RoundCount); session.RoundCount > maxRequestCount {
+		t.Errorf("expected at most %d", maxRequestCount)
 	}
 }
 
