@@ -792,3 +792,12 @@ These are weaker:
 | `TestOnlyReadsAndMarkedIntentsAreAnonymous` | that no write is anonymous; a small intent is |
 | `TestVerificationDoesNotWaitForAFormerAddress` | It passes without `isServerGone`. Whether its former set-up caught that is not known. |
 | tests that look up a never-announced key without `ExpectAbsent` | the absence quorum, where a filter answers first; they were not listed |
+
+## Lists, CAR files and cacheable streams
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestUsageErrorsExitWith2` | `find` without arguments names its second form, `--from-file`. | Accepted. |
+| `TestRoutingMapsEveryOutcome` | A found NDJSON reply has `max-age=15` instead of 0. `TestStreamThatWouldOutliveARecordIsIncomplete` asserts the rule for expiries. | Accepted. |
+| `TestCARFileIsNoList` | Replaced by `TestCARFileListsItsBlocks` and `TestCutCARFileEndsWithAnErrorThatIsNoBadLine`, since CAR files are read. `FuzzReadList` lets such a file end with an error. | Accepted from its description. |
+| `TestBulkLookupSharesRequestsAndSendsOnlyPrefixes` | It compares a prefix with that of a single lookup when it is sent, since a new client's first reply changes the length. | Accepted from its description. |
