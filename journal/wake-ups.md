@@ -83,6 +83,28 @@ The study blamed hand-offs and wake-ups, and proposed loops that run to completi
 
 The best saves 11% and quadruples the p99, so none was kept. The switches were throwaway code, and are not in the history. Profile-guided optimization gained nothing either: 693 and 715 ms/s against 670 and 683, in the run with bulk writes.
 
+## The gateway before and after
+
+`lab/gateway --records 10000 --rates 500 --duration 5s` on 4 shared cores, in two series of three alternate runs. No lookup failed or was wrong.
+
+| | Gateway, µs | Servers, µs | Absent p99, ms |
+|---|---|---|---|
+| `9970e67` | 1,546, 1,579, 1,389 | 3,277, 3,654, 3,131 | 30, 80, 33 |
+| now | 1,403, 1,317, 1,120 | 2,300, 2,065, 1,669 | 21, 14, 8 |
+| `f01beafe` | 1,640, 1,503, 1,578 | 2,658, 2,461, 2,521 | 25, 18, 15 |
+| now | 1,380, 1,251, 1,276 | 2,234, 2,063, 1,956 | 10, 7, 10 |
+
+## Reads after withdrawals
+
+[Bug 299](bug-299-fragmented-leases-slow-reads.md) asked for a read's cost to stay within twice its value before random withdrawals. On 3 real servers, after half of one provider's ids were withdrawn, in one run for each size:
+
+| Servers' µs per lookup, before and after | Found | Absent |
+|---|---|---|
+| 200,000 ids | 280, 369 | 224, 326 |
+| 1,000,000 ids | 490, 561 | 270, **740** |
+
+The last misses it. Decoding leases is no longer the cause: in the smaller run, reading pages rose from 18 to 42% of the profile, mostly in Pebble. The index cannot give the digest of a page that has a withdrawal, so by reading, a prefix with one sends a read for digests to the store until it expires. An outline that includes withdrawals would fix that, and is not built.
+
 ## What stands in the way
 
 The targets of 600 µs for the gateway, 850 µs for the servers and 6,000 lookups/s are **missed**. Shares of one profile at 600 lookups/s:
