@@ -103,3 +103,25 @@ At `5eaa1be`, the simulated `slow-copies.json` proved absence in 97.9% of the lo
 **Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. A restarted server's first request to each source is about 15 B longer.
 
 **With the [key filter](key-filter.md),** holds no longer affect content that was never announced. Four of the tests above now assert that. The holds themselves remain for keys with an entry, such as content that has expired or was withdrawn within K, so each test keeps its marker for such a key. The wait for a dead replica [cannot be avoided](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return).
+
+**Set arithmetic saturated the servers.** In `load.py` with 44 servers on 3 cores, the network did not recover within a minute of the heal. Profiles of one run each showed why:
+
+| Work | Share of all CPU time | Change |
+|---|---|---|
+| Each round of a filter copy judged every gap again, and built an overlay of all sources for each. | 27%, then 11% | A gap is judged again only after a pull, a past view or a view change. |
+| Those overlays, and those of other sessions | 11% of what was left | None is built while the sets test too few bits to exceed its limit. |
+| A view change judged the holds once for each past view. | 7% | Once for all. |
+| Go maps in set operations | | A table that is cleared in constant time. |
+| Sorting the segments of fragmented leases | 13% during writes, then 6% | The sort starts from sorted runs. |
+
+`BenchmarkSelectAtLeast` went from 680–820 µs to 530–660 µs with the table (three alternating runs), and to 210 µs without the overlay (one run).
+
+**`load.py` still fails after a power loss beside lost disks.** Five seeds ran at `94a3b8a`, with 100 servers on 6 cores each. None had a wrong answer, and two reached new-only without a leak. The two without a power loss passed. The other three had 32 to 96 final lookups `UNAVAILABLE` in a hold, nearly all of never-announced content, and one had 21 servers that were still copying. One run with `--control` and 44 servers passed.
+
+A sixth run, with 70 servers and little load, logged the filter gaps that lasted over 20 s. The commonest ended in the epochs of its two power losses, and had 4 to 9 covering sources, where 10 are needed. In those whose view was known, 3 to 6 of its replicas could not be pulled. Such a gap lasts H + K, so any hold in the next week meets it.
+
+| Option | Outcome, by reasoning |
+|---|---|
+| Count a restarted server as a source | Wrong after an undetected restore ([operator remedies](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return)). |
+| F+1 covering sources and a pull of every listed replica, as records have | It finds every stored record, but can deny one on 3 holders that are cut off, where the hold would not. |
+| A server that has pulled a replica since its restart stands for it, as it does for records | It weakens nothing, and covers replicas that leave or lose their disks after the power loss. Not built. It cannot help if one was lost before. |

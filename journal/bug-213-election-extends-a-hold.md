@@ -18,6 +18,6 @@ A second cause showed in `load.py`: the suspects of each later split counted in 
 
 **Cost**, by reading. Three numbers for each status change in a snapshot. An entry has a few bytes for each neighbor of a new suspect, and for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers.
 
-**What is left.** Three servers that were lost before they reported to an upgraded leader can still be held until `declare-crashed`. So can three whose sizes a snapshot of an earlier release has dropped. The tester of the fix showed both on real processes. Their last view is unknown, and the attempt to estimate it gave the wrong answer of bug 212. That case of `TestHoldDependsOnTheSmallestViewSinceTheLastReport` is expected to fail.
+**What is left.** Three servers that were lost before they reported to an upgraded leader can still be held until `declare-crashed`. So can three whose sizes a snapshot of an earlier release has dropped. The tester of the fix showed both on real processes. Their last view is unknown, and the attempt to estimate it gave the wrong answer of bug 212. That case of `TestHoldDependsOnTheSmallestViewSinceTheLastReport` is expected to fail. No rule can end it: the pruned roster is the same whether their last view had 16 members or 3, and in the second case they still take writes. It needs a crash under a leader before `9970e67`.
 
 Once an upgraded network has its [key filters](key-filter.md), such a hold no longer affects content that was never announced. No test covers that together with an earlier leader.

@@ -18,6 +18,15 @@ The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scen
 **Causes.** There are two. One run of `b1b4ebe` on tmpfs answered all 20,786 lookups outside faults and 99.93% of all, with 15 million packets and 3,727 s of CPU time, but still did not reach new-only.
 
 - The lost availability comes from the disk, which was [already at its limit](scale-collapse.md). Intents add syncs: with a lifetime of 60 s, that run made 547,000 calls to refresh deadlines. Their share of the syncs was not measured.
-- The missing step is not traced. `65e7c55` missed it too, so the waits that a forward step has gained since `9970e67` are the first suspects.
+- The step waited for a conversion pass. That began only in the last lease of the dwell, at about 150 s, and one of its requests timed out only after 40 s. The gate closes at about 181 s.
+
+**Fixes.**
+
+| Change | Effect, simulated, one run each |
+|---|---|
+| The [pass](proven-completeness.md#a-stop-that-fits-60-million-records) starts when the gate may be met, and a late page goes to a second holder. | At `--scale 0.3` the stop no longer waits for it, but new-only is still about 2 s late. |
+| The governor counts real time ([bug 231](bug-231-new-only-misses-its-time.md)). | At full size the scenario passes, with new-only at 164.8 s and all 22,400 lookups outside faults answered. |
+| Small stores [refresh their deadlines together](intents.md#who-refreshes). | 81,000 calls instead of 547,000. |
+| A commit takes [one sync instead of two](syncs.md). | The simulator has no such limit. |
 
 **Test.** The scenario, which `make test` does not run.
