@@ -22,6 +22,10 @@ The first provider stayed at 41/143 in all of them. The whole `lookup.json`, sim
 
 **A client's p99 of 450 ms is below the floor of its farthest region.** In traces of the 39 slowest of 1,000 absent lookups, about half were from South America, whose nearest member of a region is often 141 ms away, and whose 18th replica 331 ms. The view and the reads take 472 ms in series, unless a near server caches other regions' views and prekeys, which is not built. Most others took exactly two round trips, for handshakes with members whose prekeys a cached view had omitted. Sending all prekeys took that run's p99 from 568 to 535 ms; views now have as many as two padded packets pay for.
 
+With those changes, the whole `lookup.json`, simulated once, gives new clients 283/472 ms for absence, gateways 272/469 and 272/494 ms, and 67 cold clients a p99 of 550 ms to the first provider.
+
+With one keyspace, 400 servers, loss and churn, warm gateways took 211/403 and 212/347 ms in seeds 1 and 2, and 182/372 and 181/303 ms with an absence quorum of 12. So that quorum matches the median of warm `fullrt`, about 185/320 ms on real sockets, and beats its p99 in one seed of two.
+
 Only a reader with over 4 lookups a second asks all at once. Occasional readers are many and know nothing about the present load, and 20 unanswered reads from each would sustain an overload.
 
 ## Digests from the index

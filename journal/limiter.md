@@ -76,6 +76,17 @@ Reading while waiting also helps bursts: in `lookup-bursts.json` that p99 is now
 
 While no server replied, a lookup started a walk every 4 s, whose replies then queued before the pages. Without it, `TestReaderGetsPagesThatOutlastARequestTimeout` receives 92 kB instead of 202 kB.
 
+## Gateways on a starved host
+
+Two runs of `lookup.json` on a starved host gave gateways a p99 of 10 to 32 s at 90 lookups/s. That scenario's timeout is a minute, which exempts a lookup from refusal, so any excess queues in order. Simulated gateways at 90/s and a capacity of about 60/s show the same, in one run each:
+
+| Timeout | Answered | Median to the first provider, after 20 s | p99 |
+|---|---|---|---|
+| 1 minute | all | 11 s, and growing | 22 s |
+| default | 69% | 0.23 s | refused |
+
+This is the caller's choice, so nothing was changed.
+
 ## What is left
 
 An independent test on real processes refused none of 74,000 lookups at 70% of the capacity, in 12 runs. But while 30 servers joined at once on 3 cores beside a bulk announce, two readers at 20 lookups/s refused 133 that their timeout would have covered. A reader cannot tell that other work causes the servers' delay.

@@ -783,6 +783,8 @@ A model that wrote none of these changes compared the diffs of the simulated, en
 | Tests of bugs 17, 129 and 255 | They run `network rebuild` before they expect readiness. | They were expected failures. |
 | `TestOverloadCostsOnlyTheExcess` | It counts lookups by their end, because the limiter now queues a brief excess. | Accepted: the former count credited a step with lookups that were served after it. It was changed after a failure. |
 | `TestCopySlowsToAQuarterForBusySources`; tests of the summary tree, short ids and the row cache | Replaced or deleted with their mechanisms. | Accepted. |
+| The `found` and `replicated` targets of scenarios | They no longer sample a record after its provider's withdrawal, whose `NOT_FOUND` counted as a failure. | Accepted. It raises the seeds' share of definite calls without a change of the product. |
+| `TestManyLimitersKeepASharedQueueShort` | It runs six seeds instead of one. | Stricter. |
 
 These are weaker:
 
