@@ -803,3 +803,15 @@ These are weaker:
 | `TestRoutingMapsEveryOutcome` | A found NDJSON reply has `max-age=15` instead of 0. `TestStreamThatWouldOutliveARecordIsIncomplete` asserts the rule for expiries. | Accepted. |
 | `TestCARFileIsNoList` | Replaced by `TestCARFileListsItsBlocks` and `TestCutCARFileEndsWithAnErrorThatIsNoBadLine`, since CAR files are read. `FuzzReadList` lets such a file end with an error. | Accepted from its description. |
 | `TestBulkLookupSharesRequestsAndSendsOnlyPrefixes` | It compares a prefix with that of a single lookup when it is sent, since a new client's first reply changes the length. | Accepted from its description. |
+
+## Pollers and full request packets
+
+A model that wrote none of these changes reviewed the first four, and found them as strict as before.
+
+| Tests | Change |
+|---|---|
+| `TestErrors` of `transport/udp` | The socket has no read deadline any more. That case became a `Close` during a read. |
+| Tests of `lab/fleet/link` | They read with `ReadPackets`, with the same assertions. |
+| `TestFirstContactTakesTwoRoundTrips` | Its large request is still one full flight, now of 36,160 B. |
+| Tests of `workqueue` | They open and close their queues. |
+| `TestCancelledCallsLeaveNoGoroutines` | It failed, because a process now keeps up to 16 idle workers. It ignores those, but not one that is in a task. `TestIdleGoroutinesAreBounded` checks the bound. |
