@@ -815,3 +815,12 @@ A model that wrote none of these changes reviewed the first four, and found them
 | `TestFirstContactTakesTwoRoundTrips` | Its large request is still one full flight, now of 36,160 B. |
 | Tests of `workqueue` | They open and close their queues. |
 | `TestCancelledCallsLeaveNoGoroutines` | It failed, because a process now keeps up to 16 idle workers. It ignores those, but not one that is in a task. `TestIdleGoroutinesAreBounded` checks the bound. |
+
+## Known issues, alerts and ports
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestKnownIssuesListEveryBugWhoseTestIsExpectedToFail`, `TestGuaranteesAndKnownIssuesNameExistingTests` | Renamed. They read `docs/known-issues.md`, to which the README's table moved. | Accepted. |
+| "every alert fires" in `deploy/alerts_test.yml` | Its inputs have roles, since two alerts no longer cover servers. It expects 20 alerts instead of 15. | Accepted. |
+| `TestPortsOfStoppedPeersStayReserved` | It isolates the registry through a variable, since that no longer follows `TMPDIR`. | Accepted. |
+| `TestRemovedOperatorStaysRemovedAlthoughEveryFileListsIt` | The refusal of an unknown key moved to the command line, where the test on real processes asserts it. | Not reviewed. |
