@@ -91,3 +91,7 @@ A machine's recovery ends with its last failed lookup. The network as a whole wa
 | Second wave, at 760 s | 20 / 237 | 79 / 3,282 |
 
 The machines were no longer the limit, and **every phase now ended in a tail**. A server of the first wave was ready after 83 s in the median and 370 s at p90, while the median machine was 60 to 70% idle from 570 s on. The conversion pass waited for the slowest of its 256 ranges, at one page in 68 s. The bulk writes were cheaper partly because [best-effort writes](announcing.md) into v2 were postponed, which saves nothing in the end.
+
+## Run 3
+
+The question: does the migration finish once the conversion pass no longer waits for its slowest ranges?
