@@ -48,8 +48,8 @@ func TestTableMatchesAMap(t *testing.T) {
 		if stored.Fingerprint = entry.Fingerprint; table.Get(entry.Fingerprint) != stored {
 			t.Fatalf("step %d: Get = %v, expected %v", step, table.Get(entry.Fingerprint), stored)
 		}
-		switch choice := random.IntN(2000); {
-		case choice == 0:
+		switch choice := random.IntN(2000); choice {
+		case 0:
 			count := len(model)
 			maps.DeleteFunc(model, func(_ Fingerprint, e Entry) bool { return e.Expiry <= cutoff })
 			if hasRemoved := table.RemoveExpired(cutoff); hasRemoved != (len(model) < count) {

@@ -32,7 +32,8 @@ func TestChecksOfAViewShareAFewQueriesAndFindItsSuccessor(t *testing.T) {
 	if queryCount == 0 || queryCount > maxQueryCount {
 		t.Errorf("20 checks of a current view took %d queries, expected 1 to %d", queryCount, maxQueryCount)
 	}
-	for !cached.Prefix.Contains(n.AddPeer(config.RoleServer, simtest.OldVersion).Endpoint.ID.Position()) {
+	for hasJoinedRegion := false; !hasJoinedRegion; {
+		hasJoinedRegion = cached.Prefix.Contains(n.AddPeer(config.RoleServer, simtest.OldVersion).Endpoint.ID.Position())
 	}
 	n.WaitUntilReady()
 	if router.Directory.FindView(simtest.OldVersion, position) != cached {
