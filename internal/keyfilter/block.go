@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// maxBlockLength keeps the fingerprints of a block within 31 bits in a table of 2 million.
-	maxBlockLength = 128
-	// packedBlockLength leaves room for insertions, and minBlockLength is where a block joins its successor.
-	packedBlockLength, minBlockLength = maxBlockLength * 7 / 8, maxBlockLength / 4
+	// maxBlockLength keeps the fingerprints of a block within 31 bits in a table of 2 million, and fills a size class of the allocator.
+	// Every block has room for as many: blocks that grew would pass through the classes together, and leave partly used spans.
+	maxBlockLength = 126
+	// packedBlockLength leaves room for insertions, and below minBlockLength a block joins its successors.
+	packedBlockLength, minBlockLength = maxBlockLength - 8, maxBlockLength / 2
 	// loadSize is the bytes that one access reads. A block has that much capacity from its last word on.
 	loadSize = 8
 	// windowRadius exceeds the error of most results of estimateIndex.
@@ -52,17 +53,11 @@ func newBlock(items []item) block {
 	}
 	b.wordSize = uint8(bitCount/8 + min(bitCount%8, 1))
 	b.timeBitCount = uint8(min(8*int(b.wordSize)-fingerprintBitCount, 32)) // later times are likelier than later fingerprints
-	b.data = b.allocate(len(items))
+	b.data = make([]byte, maxBlockLength*int(b.wordSize)+loadSize)
 	for i, added := range items {
 		binary.LittleEndian.PutUint64(b.data[i*int(b.wordSize):], uint64(added.fingerprint-b.first)<<b.timeBitCount|uint64((added.seconds-b.minSeconds)/b.step))
 	}
 	return b
-}
-
-// allocate returns data for length words, and for as many more as the allocator's size class holds.
-func (b *block) allocate(length int) []byte {
-	data := slices.Grow([]byte(nil), length*int(b.wordSize)+loadSize)
-	return data[:cap(data)]
 }
 
 func (b *block) getMask() uint64 { return math.MaxUint64 >> (64 - 8*b.wordSize) }
@@ -137,12 +132,9 @@ func (b *block) tryPut(index int, added item, isNew bool) bool {
 		return false
 	}
 	size := int(b.wordSize)
-	if previous := b.data[:int(b.length)*size]; isNew {
-		if b.length++; len(previous)+size+loadSize > len(b.data) {
-			b.data = b.allocate(int(b.length))
-			copy(b.data, previous[:index*size])
-		}
-		copy(b.data[(index+1)*size:], previous[index*size:])
+	if isNew {
+		copy(b.data[(index+1)*size:], b.data[index*size:int(b.length)*size])
+		b.length++
 	}
 	word := b.data[index*size:]
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)&^b.getMask()|distance<<b.timeBitCount|stepCount)

@@ -11,6 +11,8 @@ import (
 const (
 	// minRepackedCount is the changes of one block from which packing it again is faster than making each.
 	minRepackedCount = 12
+	// sharingBlockCount keeps blocks four fifths full under random insertions.
+	sharingBlockCount = 4
 	// prefetchCount bounds the cursors of one prefetch, and a map below minPrefetchedMapSize needs none.
 	prefetchCount, minPrefetchedMapSize = 32, 2048
 )
@@ -83,7 +85,7 @@ func (m *timeMap) raise(items []item) {
 			}
 		}
 		if len(run) > 0 {
-			var buffer [2 * maxBlockLength]item
+			var buffer [(sharingBlockCount + 1) * maxBlockLength]item
 			m.replaceBlock(cursor, appendMerged(buffer[:0], b, run))
 		}
 	}
@@ -106,19 +108,21 @@ func appendMerged(merged []item, b *block, added []item) []item {
 	return append(merged, stored...)
 }
 
-// replaceBlock packs items in place of the block at cursor. If they are few, they join the next block.
+// replaceBlock packs items in place of the block at cursor. If they are too few or too many for one, the next blocks share them.
 func (m *timeMap) replaceBlock(cursor blockCursor, items []item) {
 	m.count += len(items) - int(cursor.GetValue().length)
-	key := cursor.GetKey()
-	if next := cursor.Next(); len(items) < minBlockLength && next.IsValid() {
+	key, isShared := cursor.GetKey(), len(items) < minBlockLength || len(items) > maxBlockLength
+	for count := 1; isShared && count < sharingBlockCount && cursor.Next().IsValid(); count++ {
+		next := cursor.Next()
 		key, items = next.GetKey(), next.GetValue().appendItems(items, 0, int(next.GetValue().length))
 		m.blocks.Delete(cursor)
+		cursor = m.blocks.Seek(key)
 	}
 	var last block
 	for len(items) > 0 {
 		length := len(items)
 		if length > maxBlockLength {
-			length = min(packedBlockLength, length/2)
+			length /= (length + packedBlockLength - 1) / packedBlockLength
 		}
 		packed := newBlock(items[:length])
 		if lastKey := uint64(items[packed.length-1].fingerprint); int(packed.length) < len(items) {
@@ -143,15 +147,15 @@ func (m *timeMap) removeThrough(fingerprint Fingerprint, seconds uint32) {
 		return
 	}
 	m.count--
-	if b.delete(index); b.length%minBlockLength == 0 || b.length == minBlockLength-1 { // frees the unused capacity
-		var buffer [2 * maxBlockLength]item
+	if b.delete(index); b.length == 0 || b.length == minBlockLength-1 {
+		var buffer [(sharingBlockCount + 1) * maxBlockLength]item
 		m.replaceBlock(cursor, b.appendItems(buffer[:0], 0, int(b.length)))
 	}
 }
 
 // removeFunc deletes the items in bounds for which isRemoved is true.
 func (m *timeMap) removeFunc(bounds Range, isRemoved func(item) bool) {
-	var buffer [2 * maxBlockLength]item
+	var buffer [(sharingBlockCount + 1) * maxBlockLength]item
 	for m.count > 0 && bounds.First <= bounds.Last {
 		cursor, current := m.blocks.Seek(uint64(bounds.First)), bounds
 		b := cursor.GetValue()
