@@ -37,7 +37,8 @@ type block struct {
 }
 
 // newBlock packs as many of the first items as fit into words of 64 bits. items must ascend, and must not be empty.
-func newBlock(items []item) block {
+// It uses spare as its data if that has the right size.
+func newBlock(items []item, spare []byte) block {
 	b, maxSeconds, step := block{first: items[0].fingerprint, minSeconds: math.MaxUint32, length: uint8(len(items))}, uint32(0), uint64(0)
 	for _, added := range items {
 		b.minSeconds, maxSeconds = min(b.minSeconds, added.seconds), max(maxSeconds, added.seconds)
@@ -49,11 +50,13 @@ func newBlock(items []item) block {
 	fingerprintBitCount := bits.Len64(uint64(items[len(items)-1].fingerprint - b.first))
 	bitCount := fingerprintBitCount + bits.Len32((maxSeconds-b.minSeconds)/b.step)
 	if bitCount > 64 {
-		return newBlock(items[:len(items)/2])
+		return newBlock(items[:len(items)/2], spare)
 	}
 	b.wordSize = uint8(bitCount/8 + min(bitCount%8, 1))
 	b.timeBitCount = uint8(min(8*int(b.wordSize)-fingerprintBitCount, 32)) // later times are likelier than later fingerprints
-	b.data = make([]byte, maxBlockLength*int(b.wordSize)+loadSize)
+	if b.data = spare; len(spare) != maxBlockLength*int(b.wordSize)+loadSize {
+		b.data = make([]byte, maxBlockLength*int(b.wordSize)+loadSize)
+	}
 	for i, added := range items {
 		binary.LittleEndian.PutUint64(b.data[i*int(b.wordSize):], uint64(added.fingerprint-b.first)<<b.timeBitCount|uint64((added.seconds-b.minSeconds)/b.step))
 	}

@@ -112,19 +112,22 @@ func appendMerged(merged []item, b *block, added []item) []item {
 func (m *timeMap) replaceBlock(cursor blockCursor, items []item) {
 	m.count += len(items) - int(cursor.GetValue().length)
 	key, isShared := cursor.GetKey(), len(items) < minBlockLength || len(items) > maxBlockLength
+	// New data for each change would leave holes in the spans of the others.
+	spares := [sharingBlockCount + 1][]byte{cursor.GetValue().data}
 	for count := 1; isShared && count < sharingBlockCount && cursor.Next().IsValid(); count++ {
 		next := cursor.Next()
 		key, items = next.GetKey(), next.GetValue().appendItems(items, 0, int(next.GetValue().length))
+		spares[count] = next.GetValue().data
 		m.blocks.Delete(cursor)
 		cursor = m.blocks.Seek(key)
 	}
 	var last block
-	for len(items) > 0 {
+	for index := 0; len(items) > 0; index++ {
 		length := len(items)
 		if length > maxBlockLength {
 			length /= (length + packedBlockLength - 1) / packedBlockLength
 		}
-		packed := newBlock(items[:length])
+		packed := newBlock(items[:length], spares[min(index, sharingBlockCount)])
 		if lastKey := uint64(items[packed.length-1].fingerprint); int(packed.length) < len(items) {
 			m.blocks.Insert(m.blocks.Seek(lastKey), lastKey, packed)
 		} else {

@@ -21,8 +21,8 @@ const (
 	offsetSize = 8
 	// scansPerSeek is the entries that scanIndex passes in the time that it takes for one offset alone.
 	scansPerSeek = 48
-	// maxKeptSymbolCount takes 8 MB. A larger range is scanned a second time if it differs.
-	maxKeptSymbolCount = 1 << 20
+	// maxKeptSymbolCount takes 1 MB. A larger range is scanned a second time if it differs.
+	maxKeptSymbolCount = 1 << 17
 	// spareSymbolCount allows for the writes since a count.
 	spareSymbolCount = 64
 )
