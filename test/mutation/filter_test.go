@@ -31,5 +31,6 @@ var filterMutations = []ruleMutation{
 	{"the mark of a full filter", "test/sim/recovery", "TestSuccessorsInheritTheMarkOfAFullFilter", replacement{filterPullPath, "filter.MarkFull(reply.FullUntil)", "nil"}},
 	{"the deadlines of a filter copy", "test/sim/recovery", "TestJoinerMergesTheLatestDeadlineOfEachKey", replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
 	{"the filter copy after 3 losses", "test/sim/recovery", "TestFilterCopyWaitsOnlyWhileFewReplicasAreLost", replacement{"internal/replication/recovery/deferral.go", "minLateFilterCount = minLateCount - 1", "minLateFilterCount = 1"}},
+	{"the wait for filter successors", "test/sim/recovery", "TestFilterCoverageSurvivesGracefulStopsOfMostReplicas", replacement{"internal/replication/rebalance/leave.go", "filterTimeoutCount = 5", "filterTimeoutCount = 0"}},
 	{"the suspended filter horizon", "test/sim/recovery", "TestFilterGapLastsWhileAMajorityIsCutOff", replacement{"internal/roster/filter_horizon.go", "r.epoch < r.getFilterSuspensionEnd()", "false"}},
 }

@@ -75,7 +75,7 @@ type localPart struct {
 
 func (s *Session) newRound() *round {
 	r := &round{
-		salt: s.salt, namer: newNamer(s.salt), cutoff: s.Local.cutoff, now: s.Router.Now().UnixMilli(), dictionary: s.streams.dictionary,
+		form: formComplement, salt: s.salt, namer: newNamer(s.salt), cutoff: s.Local.cutoff, now: s.Router.Now().UnixMilli(), dictionary: s.streams.dictionary,
 		pageSize: s.downloads.pageLimits.getPageSize(s.Server.ID, false),
 	}
 	r.maxTotalCellCount = min(s.downloads.pageLimits.getPageSize(s.Server.ID, true)*cellsPerRecord, wire.MaxTotalCellCount-sketch.MaxCellCount)

@@ -133,13 +133,24 @@ func TestRestartSendsNoWholeView(t *testing.T) {
 }
 
 func TestGracefulStopOfAWholeReplicaSetLosesNothing(t *testing.T) {
-	simtest.RunWithSeeds(t, []uint64{1, 2, 4}, checkGracefulStopOfAReplicaSet)
+	for name, refusesFilters := range map[string]bool{"with the wait for filters": false, "without it": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunWithSeeds(t, []uint64{1, 2, 4}, func(t *testing.T, seed uint64) { checkGracefulStopOfAReplicaSet(t, seed, refusesFilters) })
+		})
+	}
 }
 
-func checkGracefulStopOfAReplicaSet(t *testing.T, seed uint64) {
+func checkGracefulStopOfAReplicaSet(t *testing.T, seed uint64, refusesFilters bool) {
 	n := simtest.NewSeededNetwork(t, seed, 44, 0, simtest.UseProductionTimers)
 	n.Run(2 * n.Config.MembershipLease)
 	contents, provider := n.StoreAndExit(simtest.OldVersion, 1)
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
+		_, isPull := request.(*wire.PullFilter)
+		if isPull && refusesFilters {
+			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+		}
+		return isPull && refusesFilters
+	})
 	n.Stop(n.GetReplicas(simtest.OldVersion, contents[0])...)
 	n.ExpectFound(contents, provider)
 }
