@@ -1,6 +1,6 @@
 # Bug 9: bulk calls nearly stopped ending after a split
 
-State: tried and failed
+State: partly fixed
 
 **Found by** a model's review of the journal and the documents.
 
@@ -17,7 +17,11 @@ State: tried and failed
 
 At the lower speed, over 9 cores were busy from the heal until the power loss. No lookup failed once the copies had ended, 280 s after the heal. In a run of 40 peers, too, every call ended and the network recovered. There, retransmissions were about half as many as calls during the stall, which prolongs it.
 
-**Fix.** None: no call or state was stuck, so what is left is speed. The scenarios were not rerun on real sockets.
+On 128 machines, the providers added to it: their windows took busy cores for a full link, and restarts started retries without a common limit. 19 of the main job's 60 million ids were stored.
+
+**Fix.** [Fewer requests, and paced retries](bulk-calls.md), beside cheaper writes and copies on the servers. The main job now stores all its ids.
+
+**What is left.** A timeout is for progress, so a call on saturated machines still outlasts it. In the run of 40 peers, the calls of 12,000 of 16,000 ids end within two timeouts, with 8.5 of 10 cores busy. Its simulated cost of 22 µs a copy is twice the present one, and was not changed.
 
 **Tests.** `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` is the run of 40 peers, and is expected to fail. It passes with ten times the speed.
 

@@ -12,7 +12,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | fixed for counted clients; the rest impossible, or tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | fixed |
-| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
+| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | partly fixed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | fixed for withdrawals; open for a provider that stays offline |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed |

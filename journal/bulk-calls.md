@@ -75,3 +75,27 @@ No call failed before the upgrades. Then each restart interrupted a call. The pr
 With 120 overloaded servers, and 40% of all peers upgraded during the writes, these took the `Extend`s from 78,156 to 29,583, and the stored ids from 59,485 to 71,808 of 100,000. I did not run them one by one.
 
 A test then showed an older fault. A retry's digests had only its unconfirmed ids, and servers count all in the range. After a change of the view both kinds share cells, so those went to all 20 replicas again. The digests now have the write's finished ids too.
+
+## One provider, and small ones
+
+`announce.json` with 300 upgraded servers in one process on 3 cores, stores on ext4, 60,000 ids and 16 small providers. Each commit ran twice, alternately, beside a nearly idle network of 60 servers.
+
+| | `9970e67` | `2d4d8272` | Target |
+|---|---|---|---|
+| bulk, ids a second | 1,502; 1,439 | 4,609; 4,272 | 2.2 times, for 3 times kad-dht's |
+| bulk, µs a copy | 26.8; 24.6 | 10.1; 9.7 | 15 |
+| lookup p99 meanwhile, ms | 281; 306 | 355; 642 | |
+| 100 ids, ms an id | 9.4; 10.6 | 8.8; 8.5 | 9, with a process for each peer |
+| their renewal, ms an id | 12.0; 7.9 | 6.8; 7.3 | 3 |
+
+Most of the bulk gain is the servers'. kad-dht and the first million on 1,000 servers were not run.
+
+What stands in the way:
+
+- **A renewal of 100 ids** is 600 requests and 300 handshakes, at about 1.2 ms a request. The target allows 0.5 ms. The provider can't send fewer, unless one request carries both keyspaces, which would still need two fsyncs. An `Extend` that waits for a shared sync was not built.
+- **Lookups are slower during the faster announce,** on cores that it nearly fills. I did not separate that from the larger windows.
+- **A short announce may have become slower.** 20,000 ids on 60 servers with 1% loss took 7.9 s and 1.3 cores, against 5.5 s and 2.0 at `f01beafe`, and lookups had a p99 of 317 ms against 210. That is one run each, and the cause is not traced.
+
+## The comparison's timeout
+
+`compare announce.json` never ended its pacing stage, which steps back and forward again. The stage before it crashes four servers. They can't learn the step back, so the next step rightly waits `write_grace`, an hour. The scenario now has 40 s, and the stage reports what it waits for. With 60 servers, the two stages hung before and finish now. The full size was not run.
