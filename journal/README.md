@@ -42,6 +42,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [The cost of a server's answers, upkeep and memory](server-cost.md)
 - [Reconciliation whose cost follows the difference](reconciliation.md)
 - [Streams, and comparison by scanning](streamed-copies.md)
+- [Cheaper joins, and recovery on saturated cores](cheaper-joins.md)
 - [Cached range summaries](range-summaries.md)
 - [Catch-up with large stores](catch-up-at-size.md)
 - [Late copies and retained records](late-copies.md)

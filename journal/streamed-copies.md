@@ -73,7 +73,9 @@ On an idle 32-core machine, four full-size runs went at once, on 8 cores each. T
 
 Every target is missed. The join is worse than in the last row above, all of it at the sources, and those runs were not profiled. In the first, records took 136 B a copy as before, but key filters 55 instead of 31. A later profile with 200,000 entries had the sources' scans of key filters as the largest item: 7.7 of about 24 CPU seconds, for 1,266 pulls. The returns omit key filters, which are now pulled after the measurement has ended. The joiner's share did not fall on the idle machine, so the load had inflated it less than I thought.
 
-## What remains
+## What remained
+
+[A later entry](cheaper-joins.md) continues from here.
 
 - **Ingestion.** A streamed page still passes through Pebble's log, memtable and compactions, at about 10 µs a copy on those cores.
 - **Key filters** are 31 to 55 B of a join's copy, where 16 were planned, and repeat the deadlines that the stream has carried.

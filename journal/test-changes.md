@@ -824,3 +824,16 @@ A model that wrote none of these changes reviewed the first four, and found them
 | "every alert fires" in `deploy/alerts_test.yml` | Its inputs have roles, since two alerts no longer cover servers. It expects 20 alerts instead of 15. | Accepted. |
 | `TestPortsOfStoppedPeersStayReserved` | It isolates the registry through a variable, since that no longer follows `TMPDIR`. | Accepted. |
 | `TestRemovedOperatorStaysRemovedAlthoughEveryFileListsIt` | The refusal of an unknown key moved to the command line, where the test on real processes asserts it. | Not reviewed. |
+
+## Joins, the packed filter and the pull queue
+
+The list is that of their author, a model.
+
+- `TestTableMatchesAMap`: `Table.Remove` of one entry became `RemoveExpired`, so it now removes by cutoff. It also adds batches, checks `GetAll` and the counts, and draws times that widen blocks.
+- `TestSplitPartsHaveTheDigestsOfTheirRanges`: `Part.add` is gone, so its walk sums one digest for each entry. It also checks the sum of the sketch's symbols, which is a separate code path.
+- `TestComparisonSendsAnEntryThatIsRaisedMeanwhile`: its hook follows `AppendSymbols`, which replaced `Scan` in a sketch.
+- `TestFilterCoverageSurvivesGracefulStopsOfMostReplicas`: no longer an expected failure (bug 309).
+- `TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt`: its set-up moved unchanged into `preferForgers`.
+- `legacy_rows_test.go`, `index_test.go`, `budget_test.go`: follow new signatures only.
+- Benchmark data (`storetest.Server`, `productionHistory`): deadlines are rounded as writers now round them. `BenchmarkCatchUp` waits 28 s for the filter pulls of restarts, so a join excludes those of its set-up and a return includes its own. Its idle threshold is now per server, and the same for 20.
+- `TestGracefulStopOfAWholeReplicaSetLosesNothing`: keeps its case, and gains one in which filter pulls are refused, since the wait for filters masked the mutation of the wait for records.
