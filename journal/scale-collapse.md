@@ -82,4 +82,4 @@ A write of a few records costs a server four syncs: the intent and the claim, ea
 
 ## What follows
 
-Fewer syncs come first. An unclean start already gives up the filter's recent coverage, and the coordinators detect a counter that has fallen, so neither an intent nor a renewal's save should need the watermark's sync. That is reasoned, not tried. Then a renewal must not wait behind other writes, and failed lookups must not multiply walks and requests for views.
+Fewer syncs come first. An unclean start already gives up the filter's recent coverage, and the coordinators detect a counter that has fallen, so neither an intent nor a renewal's save should need the watermark's sync. That was reasoned, not tried; [fewer syncs](syncs.md) has the outcome. Then a renewal must not wait behind other writes, and failed lookups must not multiply walks and requests for views.

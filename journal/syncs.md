@@ -86,3 +86,41 @@ A full server had 85 MB of live heap in 118 MB of spans. Each chunk of the index
 Most of the remaining 20 MB of unused span space is the filter's blocks, which still grow through the size classes.
 
 The duplicate check of a new entry now looks at the provider's own keys first. Those are adjacent, so a request misses the caches a few times instead of once for each entry. That change was not timed by itself.
+
+## Results
+
+**`scale.json` at full size,** on 32 idle cores and one ext4 disk, in three alternating runs. `ec911485` has the changes above except those of the index, and other work on the CPU time. No run had a wrong answer.
+
+| | `9970e67` | `ec911485` |
+|---|---|---|
+| lookups answered, % | 40.2, 54.1, 9.4 | 99.995, 99.994, 99.827 |
+| ids `STORED`, thousands | 29, 56, 19 | 411, 410, 415 |
+| the disk's flushes, thousands | 877, 901, 616 | 679, 687, 701 |
+
+The third new run misses 99.9%, and its cause is not traced. That commit had a fault in its socket pollers, which was fixed later. The host withheld CPU time from the first and third runs of `9970e67`. For comparison, one run of `f01beafe` on tmpfs answered 99.96%.
+
+**`BenchmarkAnnounce`** with 60,000 ids, in µs of the servers and the provider for each copy. These are three alternating runs on 3 cores of a machine whose other cores were busy, and a test shared the cores with the second run on full stores. `b65c1a5d` also has other changes to the transport, the filter and the provider.
+
+| Stage | `9970e67`, empty | `b65c1a5d`, empty | `b65c1a5d`, full | Target |
+|---|---|---|---|---|
+| bulk | 28.9, 28.7, 30.1 | 10.5, 9.9, 9.4 | 15.3, 14.8, 15.1 | 15 |
+| bulk of an old provider | 31.3, 32.7, 28.7 | 10.6, 10.3, 10.3 | 15.3, 16.5, 16.7 | 15 |
+| calls of 5 ids | 331, 275, 284 | 290, 258, 242 | 249, 289, 334 | 240 |
+| resident MB; peak | 66 to 67 | 67 | 164 to 168; 196 to 204 | 160 |
+
+Small calls are cheaper than at `9970e67` in each pair of runs, in spite of the intent. They miss their target, and so do full stores, narrowly.
+
+**Syncs by cause.** The lab counts them in each usage sample. One of 128 machines in `scale-production.json`, with 14 servers and 142 clients, made about 408,000: 382,000 for the logs of record stores, 19,000 for their other files, 6,300 for catalogs and 544 for state files.
+
+## What stands in the way
+
+- **Small calls** have a flat profile: the log's write and sync 20%, the store's own work 22%, the scheduler and its monitor 13%, one lease's signature 7%, and most of the rest is packets. All but the signature is paid twice, for the intent and for the claim. The floor of this protocol is two syncs a small write, and it is reached.
+- **Full stores** cost 5 µs more than empty ones, and the garbage collector takes 22% of their time. A copy allocates about 1.6 kB by estimate, mostly in decoded entries and records, and each collection visits every block of the filter.
+- **On real machines** a bulk request's seeks for its provider's leases and usage take 1.8% of the cores, and the memtable's skip list 2.2%. A filter of the providers in memory would save the first.
+
+| Not built | Why |
+|---|---|
+| An intent without a sync | After a loss of power on all replicas, a claim could be served whose entry is in no majority of the filters. |
+| A renewal's counter that rides on the next write | It would save up to 1,050 syncs a second in `scale.json`, of about 5,000. But the counter would then precede writes of the same interval, so a rollback could go unnoticed for longer. |
+| Fewer syncs to create a database | A store takes about 18 and a catalog about 24, once. |
+| A smaller compaction when the disk is nearly full | A merge for reads is skipped without room. The one at 16 sublevels is not, so a store then fails as on a full disk. That case has no test of its own. |
