@@ -44,6 +44,16 @@ With 90 simulated servers and a twentieth of the background ids for each, one ru
 
 That run also had all ranges request their pages together, every 68 s, which took 100 cores for 10 s. Each page is now early by a random part of the last one's time.
 
+The next run at full size finished the migration, and never waited for the pass. From the time at which 95% had upgraded, the step took:
+
+| Wait | Seconds | What bounds it |
+|---|---|---|
+| Upgraded clients still count as old | 62 | L + G, and the census's two heartbeats |
+| The dwell | 40 | two heartbeats and a renewal, and readings 5 s apart |
+| The policy that stops v1 writes, and the timestamps of its predecessor | 72 | L + G + 2ε |
+
+Only the first can shrink without a weaker promise. Servers would have to report the clients that changed version, with the corroboration that counts have.
+
 ## Fills of v1
 
 No v2 holder can compute a v1 position, so only the provider knows whether it has filled v1. It says so in its leases, and a pass over v2 looks for them.

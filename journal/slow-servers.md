@@ -19,6 +19,8 @@ The evidence is a query that waited for 250 ms, or a self-read that took as long
 
 `TestOnlyAnOverloadedServerKeepsItsLeaseWhileItsReadsAreLate` has the four cases.
 
+The next two runs had 45 and 7 health queries that timed out. They also had fixes of retries and did not collapse, so they do not show what this change gains by itself.
+
 ## Cost
 
 A server that becomes mute within a minute of an overload stays listed for up to that minute. Three replicas of a key that are too slow for a lookup's timeout block its absence quorum, and are not replaced.
