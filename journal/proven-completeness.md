@@ -64,7 +64,7 @@ The first idea was to mark leases whenever the provider has unconfirmed work. Am
 
 With a complete v2, a new reader needs no v1 read for a stored record: the horizon proves that. For an unconfirmed one it cannot be made safe. A write can reach v1 just after the pass has left its range, and a reader of v2 alone then sees what it would see without that write. Converting at each write would shorten that time, but not while the holder cannot reach v2, which is the likely reason for such a record. [Bug 14](bug-14-small-provider-only-in-v1.md) was that `NOT_FOUND`, and it is worse than a leaked prefix. So `skip_v1_reads` is off. With it, the time is at most one refresh instead of unbounded.
 
-Any safe rule must therefore order the writes: nothing lives in v1 unless v2 has a trace of it. The key filter could be that trace, if a provider sent v1 no claim before its intent in v2, and no lease beyond that deadline. A reader would then read v1 only for keys in v2's filters. But a provider that reaches no v2 majority or no bridge could then write nothing, which turns bug 14's findable record into none, and old readers lose it too. Providers beyond a split would keep the old order. It is not built. [An earlier start of v1](fan-out.md#latency) removes about two thirds of the latency that skipping it would.
+Any safe rule must therefore order the writes: nothing lives in v1 unless v2 has a trace of it. The key filter could be that trace, if a provider sent v1 no claim before its intent in v2, and no lease beyond that deadline. A reader would then read v1 only for keys in v2's filters. But a provider that reaches no v2 majority or no bridge could then write nothing, which turns bug 14's findable record into none, and old readers lose it too. Providers beyond a split would keep the old order. It is not built. [An earlier start of v1](fan-out.md#latency) removes part of the latency that skipping it would.
 
 ## Cost
 

@@ -83,9 +83,11 @@ The key filter seemed to have raised the failed calls from 0.8% to 1.1%. But the
 | all | 219 | 113 of 15,975 | 99.29% |
 | without that loss | 192 | 38 of 14,611 | 99.74% |
 
-Both **miss** 99.9%, and single seeds dominate so small a sample: the first 192 seeds gave 99.96%.
+An hour of commits later, 247 seeds from 4310400, 4310600 and 4310800 on had 92 of 19,574 failed calls (99.53%), and 33 of 18,565 without that loss (99.82%). No seed had a violation. All four figures **miss** 99.9%, and single seeds dominate such small samples: the first 192 seeds gave 99.96%.
 
-| Cause | Seeds | Calls |
+In the later sample, 24 of the 33 followed the loss of 3 or more servers for good: held keys, or announces in a keyspace that had become too small. In 5, a lookup of 2 or 4 s waited for a page that a replica had named.
+
+| Cause, in the first sample | Seeds | Calls |
 |---|---|---|
 | Most disks of a key are destroyed | | 75 |
 | After a lasting crash and a power loss, every replica is still verifying its store, and filters prove nothing | 4310298 | 26 |
