@@ -837,3 +837,10 @@ The list is that of their author, a model.
 - `legacy_rows_test.go`, `index_test.go`, `budget_test.go`: follow new signatures only.
 - Benchmark data (`storetest.Server`, `productionHistory`): deadlines are rounded as writers now round them. `BenchmarkCatchUp` waits 28 s for the filter pulls of restarts, so a join excludes those of its set-up and a return includes its own. Its idle threshold is now per server, and the same for 20.
 - `TestGracefulStopOfAWholeReplicaSetLosesNothing`: keeps its case, and gains one in which filter pulls are refused, since the wait for filters masked the mutation of the wait for records.
+
+## The provider's table
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestDeferredSweepCoversTheRunningPageOfAFill` | It failed, because a retry no longer skips the unfilled part of v2. It expects every late id there, instead of one range without a hole. | Accepted: that implies the former. |
+| `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk`, `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` | They lose the markers of bug 238, and keep their limits. | Accepted. |
