@@ -116,7 +116,7 @@ At `5eaa1be`, the simulated `slow-copies.json` proved absence in 97.9% of the lo
 
 `BenchmarkSelectAtLeast` went from 680–820 µs to 530–660 µs with the table (three alternating runs), and to 210 µs without the overlay (one run).
 
-**`load.py` still fails after a power loss beside lost disks.** Five seeds ran at `94a3b8a`, with 100 servers on 6 cores each. None had a wrong answer, and two reached new-only without a leak. The two without a power loss passed. The other three had 32 to 96 final lookups `UNAVAILABLE` in a hold, nearly all of never-announced content, and one had 21 servers that were still copying. One run with `--control` and 44 servers passed.
+**`load.py` still fails after a power loss beside lost disks.** Five seeds ran at `94a3b8a`, with 100 servers on 6 cores each; the last two with `--phases 2,wait,wait,back,resume-v1,0`. None had a wrong answer, and two reached new-only without a leak. The two without a power loss passed. The other three had 32 to 96 final lookups `UNAVAILABLE` in a hold, nearly all of never-announced content, and one had 21 servers that were still copying. One run with `--control` and 44 servers passed.
 
 A sixth run, with 70 servers and little load, logged the filter gaps that lasted over 20 s. The commonest ended in the epochs of its two power losses, and had 4 to 9 covering sources, where 10 are needed. In those whose view was known, 3 to 6 of its replicas could not be pulled. Such a gap lasts H + K, so any hold in the next week meets it.
 
