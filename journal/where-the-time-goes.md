@@ -95,3 +95,7 @@ The machines were no longer the limit, and **every phase now ended in a tail**. 
 ## Run 3
 
 The question: does the migration finish once the conversion pass no longer waits for its slowest ranges?
+
+## Run 4
+
+The question: do the fixes for the tails of bulk calls and of joins work at full size, and does the migration finish a second time?
