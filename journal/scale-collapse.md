@@ -80,6 +80,15 @@ A write of a few records costs a server four syncs: the intent and the claim, ea
 
 **Huge pages.** The profile is flat, and many samples are cache misses. Advising huge pages for the lab's workers saved about 9% of the CPU time under load, and cost as much during the start (one pair of runs at 11% of the size). It would speed up only the lab, so it was not kept.
 
-## What follows
+## The disk, confirmed
 
-Fewer syncs come first. An unclean start already gives up the filter's recent coverage, and the coordinators detect a counter that has fallen, so neither an intent nor a renewal's save should need the watermark's sync. That was reasoned, not tried; [fewer syncs](syncs.md) has the outcome. Then a renewal must not wait behind other writes, and failed lookups must not multiply walks and requests for views.
+One whole run of `f01beafe` on tmpfs answered 99.96% of the lookups, on 26 to 30 cores. After [fewer syncs](syncs.md), the scenario ran on the disk, alternately with `9970e67`, on an otherwise idle machine:
+
+| Commit | Lookups answered, % | Ids `STORED`, thousands | New readers' p99, ms: found; not found | CPU, s | Flushes, thousands | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|
+| `9970e67` | 40.2, 54.1, 9.4 | 29, 56, 19 | failed | 8,111, 8,054, 7,273 | 877, 901, 616 | 257, 52, 930 |
+| `ec91148` | 99.995, 99.994, **99.83** | 411, 410, 415 | 855, 1,257, 1,308; 1,717, 2,398, 2,875 | 6,940, 6,951, 6,932 | 679, 687, 701 | 30, 9, 6 |
+
+No run had a violation. The second run of `9970e67` is the fairest, since the host starved the others. `ec91148` has other changes too, and a defect of the pollers that starved lanes under overload. Its third run misses the target, which is not traced.
+
+**A blind spot.** The scenario offers 507,000 ids, so even the passing runs leave a fifth without a result. No rate counted those, and the report now names them.

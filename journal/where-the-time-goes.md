@@ -92,9 +92,23 @@ A machine's recovery ends with its last failed lookup. The network as a whole wa
 
 The machines were no longer the limit, and **every phase now ended in a tail**. A server of the first wave was ready after 83 s in the median and 370 s at p90, while the median machine was 60 to 70% idle from 570 s on. The conversion pass waited for the slowest of its 256 ranges, at one page in 68 s. The bulk writes were cheaper partly because [best-effort writes](announcing.md) into v2 were postponed, which saves nothing in the end.
 
-## Run 3
+## Run 3: `b65c1a5`, 128 machines of 4 cores
 
 The question: does the migration finish once the conversion pass no longer waits for its slowest ranges?
+
+**It does.** Prefer-new was issued at 575 s, new-only at 945 s, and the step back at 1,063 s. No violation. It answered **99.997%** of the lookups outside faults and 99.62% of all, stored 60.56 million ids, and refused all 1,014 old readers in new-only. The network was back at 99.9% at once after the split, and 3.8 s after the power loss.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Last tenth: busy, stolen, % | What the last waited for |
+|---|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 75 | 4, 9, 10, 1, 78 | 13, 15 | settling |
+| Bulk writes | 300 | 454 | 570 | 653 | 32, 23, 10, 3, 33 | 54, 10 | slow servers' queues |
+| First wave | 100 | 212 | 505 | never | 34, 20, 10, 2, 34 | 68, 22 | catch-up |
+| Recovery from the split | 10 | 0 | 27 | 91 | 46, 21, 8, 1, 23 | 64, 7 | held regions |
+| Second wave | 70 | 116 | 212 | never | 36, 20, 10, 2, 32 | 65, 18 | catch-up |
+| New-only reaches the peers | 15 | 24 | 27 | 28 | 17, 16, 11, 2, 54 | 42, 16 | heartbeats and polling |
+| Recovery from the power loss | 10 | 1 | 3 | 6 | 17, 17, 15, 2, 49 | 31, 17 | removals |
+
+The last machines of a bulk write are no busier than the others, so they waited for other machines. The last of a wave are slower ones.
 
 ## Run 4
 
