@@ -844,3 +844,12 @@ The list is that of their author, a model.
 |---|---|---|
 | `TestDeferredSweepCoversTheRunningPageOfAFill` | It failed, because a retry no longer skips the unfilled part of v2. It expects every late id there, instead of one range without a hole. | Accepted: that implies the former. |
 | `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk`, `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` | They lose the markers of bug 238, and keep their limits. | Accepted. |
+
+## Syncs and compactions
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestPowerLossBeforeAnyWriteIsNeverTakenForDamage` | It shares its body with a new test of reused logs, and its values differ between updates. Sessions, updates and seed are the same. | Accepted. |
+| `waitUntilCompacted`, and the set-up of full servers in benchmarks | They no longer wait for the compaction after a bulk load, which is gone. | Accepted. |
+| The mutation "the deadline of a resend" | It follows a merged call, and removes the same check. | Accepted, by reading. |
+| `BenchmarkAnnounce` | It waits for the filter pulls of its restart before the first stage. | Accepted. |
