@@ -806,7 +806,7 @@ These are weaker:
 
 ## Pollers and full request packets
 
-A model that wrote none of these changes reviewed the first four, and found them as strict as before.
+A model that wrote none of these changes found the first four as strict as before, and the last slightly weaker but acceptable.
 
 | Tests | Change |
 |---|---|
