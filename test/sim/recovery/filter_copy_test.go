@@ -195,20 +195,22 @@ func TestWaveOfJoinsStreamsEachFilterEntryAboutOnce(t *testing.T) {
 	}
 }
 
+// The restarted servers cover nothing, and wait for the one that is still down.
 func TestLastingFilterGapCausesNoRepeatedScans(t *testing.T) {
-	n := newCoveredNetwork(t, 20)
-	muteFilters(n.GetServers()[:11])
-	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
-	expectFilterGapFor(n, 20*time.Second, joiner)
+	n := newCoveredNetwork(t, 16)
+	servers := n.GetServers()
+	simtest.Crash(servers...)
+	simtest.Start(servers[1:]...)
+	expectFilterGapFor(n, time.Minute, servers[1])
 	scanCount := 0
-	simtest.InterceptRequests(n.GetServers()[11:20], func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+	simtest.InterceptRequests(servers[1:], func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
 		if pull, isPull := request.(*wire.PullFilter); isPull && len(pull.Probes) > 0 {
 			scanCount++
 		}
 		return false
 	})
-	if expectFilterGapFor(n, time.Minute, joiner); scanCount > 0 {
-		t.Errorf("the sources that had been pulled have scanned their filters %d more times, expected 0", scanCount)
+	if expectFilterGapFor(n, time.Minute, servers[1]); scanCount > 0 {
+		t.Errorf("servers that had been pulled have scanned their filters %d more times, expected 0", scanCount)
 	}
 }
 
