@@ -835,6 +835,7 @@ The list is that of their author, a model.
 - `TestFilterCoverageSurvivesGracefulStopsOfMostReplicas`: no longer an expected failure (bug 309).
 - `TestStreamedEntryIsVerifiedUnlessFPlusOneSourcesShowIt`: its set-up moved unchanged into `preferForgers`.
 - `legacy_rows_test.go`, `index_test.go`, `budget_test.go`: follow new signatures only.
+- `index_changes_test.go`: a scanned lease now has the offset of one of its entries. The test checks that, and compares the leases without it.
 - Benchmark data (`storetest.Server`, `productionHistory`): deadlines are rounded as writers now round them. `BenchmarkCatchUp` waits 28 s for the filter pulls of restarts, so a join excludes those of its set-up and a return includes its own. Its idle threshold is now per server, and the same for 20.
 - `TestGracefulStopOfAWholeReplicaSetLosesNothing`: keeps its case, and gains one in which filter pulls are refused, since the wait for filters masked the mutation of the wait for records.
 

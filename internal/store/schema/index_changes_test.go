@@ -40,6 +40,12 @@ func requireIndex(t *testing.T, records store.Records, keys keyspace.Set, cutoff
 			entries[[2]uint64{offset, batch.Fingerprints[i]}]++
 		}
 		for _, lease := range batch.Leases {
+			if !slices.ContainsFunc(expected, func(entry store.IndexEntry) bool {
+				return entry.Offset == lease.Offset && entry.LeaseDigest == lease.Digest
+			}) {
+				t.Fatalf("a lease has the offset %#x, expected that of an entry which has it", lease.Offset)
+			}
+			lease.Offset = 0
 			leases[lease] = true
 		}
 	}
