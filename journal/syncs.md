@@ -123,4 +123,6 @@ Small calls are cheaper than at `9970e67` in each pair of runs, in spite of the 
 | An intent without a sync | After a loss of power on all replicas, a claim could be served whose entry is in no majority of the filters. |
 | A renewal's counter that rides on the next write | It would save up to 1,050 syncs a second in `scale.json`, of about 5,000. But the counter would then precede writes of the same interval, so a rollback could go unnoticed for longer. |
 | Fewer syncs to create a database | A store takes about 18 and a catalog about 24, once. |
-| A smaller compaction when the disk is nearly full | A merge for reads is skipped without room. The one at 16 sublevels is not, so a store then fails as on a full disk. That case has no test of its own. |
+| A smaller compaction when the disk is nearly full | A merge for reads is skipped without room. The one at 16 sublevels is not, so a store then fails as on a full disk. See below. |
+
+**A nearly full disk,** in one run of 8 real servers, of which one had 100 MB for its stores. That server began to fail at 65 MB, when a merge did not fit. It then reopened its store and failed the merge again and again, which took 0.45 cores and let few writes through, and it became unready. All 560,000 ids were `STORED`, and 5,900 lookups had the right answer. Within 5 s of getting more space it was ready and had every entry. Postponing a merge that cannot fit would let it use the whole disk, and would end that loop.
