@@ -854,3 +854,17 @@ The list is that of their author, a model.
 | `waitUntilCompacted`, and the set-up of full servers in benchmarks | They no longer wait for the compaction after a bulk load, which is gone. | Accepted. |
 | The mutation "the deadline of a resend" | It follows a merged call, and removes the same check. | Accepted, by reading. |
 | `BenchmarkAnnounce` | It waits for the filter pulls of its restart before the first stage. | Accepted. |
+
+## Passes, refreshes and the filter model
+
+The verdicts are those of a model that did not write the changes.
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestPassCountsForNoOtherGoal` | Its first pass runs for a whole margin instead of 2 epochs, because it is now paced. | Accepted. |
+| `TestRefreshRepeatsBesideAMissAndAFailingRange` | It runs for 375 s instead of 350, since its page is now due in the middle of each period. It still expects 4 scans. | Accepted. |
+| `TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived` | It has 20 servers instead of 22. A page ended where its randomly chosen holder's keys did, so the status could count 4 of the 5 misses. | Accepted, but it no longer has a page that ends inside a range. |
+| `TestFaultsScenarioReachesNewOnlyBeforeAdoptionDeclines` | It is no longer expected to fail. It runs 1 of its 6 seeds, unless `-faults-seeds 6` is set. | Weaker by default. |
+| `lab/filtermodel` | It has [the product's coverage rules](key-filter-model.md#the-products-coverage-rules), and two weaker properties. Seven mutations replace three of rules that the product lacks. | Not reviewed. |
+| The mutation "the refresh of deadlines" | It follows a new source line, and still makes no key due. | Accepted from its description. |
+| The governor's simulation | It can let epochs lag, which no earlier test does. | Accepted from its description. |
