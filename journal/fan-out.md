@@ -18,7 +18,7 @@ The first provider stayed at 41/143 in all of them. The whole `lookup.json`, sim
 
 **Both keyspaces with a limit of 1 miss the target of 250/380.** The farthest gateway waits 100 ms for v2, and then 330 ms for v1. Only a start of v1 within about 45 ms would meet it, and that shows v1 servers the prefix of nearly half of the lookups that v2 answers. With a limit above one page, v1 is read in any case, so there it starts at once.
 
-**Once v2 is complete and v1 is still written** (`lookup-complete.json`), a new reader needs two quorums in series: 424/665 ms on a gateway and 495/840 ms on a client, with 40 requests. It now starts v1 once F+1 covering replicas of v2 lack the record. No confirmed record can be missing on F+1, so v1 sees the prefixes of no more stored records than before. A first version also fetched v1's view after the first miss, which [disclosed prefixes](bug-316-prefetch-sends-a-v1-prefix.md) and is removed. With that prefetch and 250 servers, in one run each, a gateway went from 462/662 to 322/523 ms, and a client from 496/838 to 329/630. The rule without it is not measured; a reader that lacks the view gains less. Starting v1 at the first miss would let one faulty replica cause that disclosure.
+**Once v2 is complete and v1 is still written** (`lookup-complete.json`), a new reader needs two quorums in series: 424/665 ms on a gateway and 495/840 ms on a client, with 40 requests. It now starts v1 once F+1 covering replicas of v2 lack the record. No confirmed record can be missing on F+1, so v1 sees the prefixes of no more stored records than before. A first version also fetched v1's view after the first miss, which [disclosed prefixes](bug-316-prefetch-sends-a-v1-prefix.md) and is removed. Without it the scenario gives 322/552 ms on a warm gateway and 354/641 ms on a client. With 250 servers, in one run each, a gateway went from 462/662 to 312/522 ms, and a client from 496/838 to 364/717; the prefetch had given that client 329/630. Starting v1 at the first miss would let one faulty replica cause that disclosure.
 
 **A client's p99 of 450 ms is below the floor of its farthest region.** In traces of the 39 slowest of 1,000 absent lookups, about half were from South America, whose nearest member of a region is often 141 ms away, and whose 18th replica 331 ms. The view and the reads take 472 ms in series, unless a near server caches other regions' views and prekeys, which is not built. Most others took exactly two round trips, for handshakes with members whose prekeys a cached view had omitted. Sending all prekeys took that run's p99 from 568 to 535 ms; views now have as many as two padded packets pay for.
 

@@ -12,6 +12,24 @@ Models that tested the system left these suspicions, and another model tried to 
 
 **Not shown on a real file system.** An earlier version of that test also let the database create its parent directory, and 26 of its 3,000 seeds lost rows. Pebble syncs the ancestors only up to the first that exists, so a first start that fails after `mkdir` leaves the parent's entry unsynced. A process does not sync the entry of a data directory that it creates, either. This matters only on a file system where a later `fsync` inside a new directory does not make that directory durable.
 
+## Slow proofs of absence in upgrade waves
+
+In the third full-size run of `scale-production.json`, the p99 of `NOT_FOUND` rose from about 200 ms to 3.4 s in the first wave, while that of the first provider stayed below 180 ms. The target is twice the calm value.
+
+**Cause.** Both proofs need answers from 18 of the 20 listed replicas, the key filter's too. So a lookup waits while 3 are silent, until one answers again or is removed. That reaches the p99 once 2.3% of the servers are silent. In the wave, 2.0 to 2.5% of all reads timed out, against 0.5% before it, and 12 of its 13 failed lookups named 2 or 3 silent replicas. An upgrade there is a crash and a restart, of 0.44% of the servers a second, on machines that also copy.
+
+Simulated with 200 servers at that rate, round trips of 20 ms and no CPU limit, one run each:
+
+| A restarting server is silent for | p99 in the wave, ms, of old and new readers | Failed, of 3,676 or more |
+|---|---|---|
+| no time, with its upgrade | 106, 106 | 0 |
+| 2 s, without an upgrade | 108, 107 | 0 |
+| 8 s, without an upgrade | 5,622, 5,163 | 10 |
+
+The calm p99 was 85 and 64 ms. So restarts as such cost little, and about 5 s of silence each would explain the run. How much of that is the start of a full server, and how much slow machines, was not measured.
+
+**Untried remedies.** A server could answer sooner after its start, or an operator could restart under 2% of the servers at a time. [A quorum of 12](../docs/key-filter.md#a-quorum-of-12) tolerates 8 silent replicas.
+
 ## A restart during a DNS outage
 
 A process saves no resolved address, so one that starts during an outage cannot call a named coordinator. A restarted coordinator and server stayed unready, while a restarted client still found stored content. In each run, every process was ready 3 to 7 s after DNS returned. That costs time and no right answer. The missing leader of the original report was [bug 245](bug-245-unused-address-in-a-dns-outage.md).
