@@ -26,10 +26,19 @@ The audit has a message of its own, because an old provider cannot open a v2 pag
 | HTTP, not found | 386, 489, 664 | 9,809, 10,412, 13,319 | 20.1 |
 | Go, not found | 388, 596, 655 | 9,277, 10,410, 10,979 | 16.8 |
 
-A million ids on 4 servers and the same cores, one run each: `find --from-file` took 78 s, with a peak of 470 MB in the reader. `provide verify` took 0.4 s for 1%, and 5.7 s for all.
+The same on an idle machine with 32 cores, at `1f59557c`, with 40 servers, 15,000 single lookups and lists of 100,000:
+
+| | Single | List | Lowest ratio |
+|---|---|---|---|
+| HTTP, found | 6,003, 6,645, 6,754 | 59,663, 50,326, 56,281 | 7.6 |
+| Go, found | 6,354, 6,762, 6,992 | 67,967, 65,718, 68,950 | 9.7 |
+| HTTP, not found | 7,346, 7,333, 7,154 | 74,561, 85,942, 83,383 | 10.1 |
+| Go, not found | 8,160, 8,084, 7,049 | 94,453, 90,311, 88,082 | 11.2 |
+
+A million ids on 4 servers and the 3 shared cores, one run each: `find --from-file` took 78 s, with a peak of 470 MB in the reader. `provide verify` took 0.4 s for 1%, and 5.7 s for all.
 
 - **Signatures** were 60% of the reader's time on 4 servers. One joint check of a group's claims took the million from 92 s to 78 s, together with two smaller cuts on the event loop.
-- **One event loop** spent 50 µs on an id with 20 replicas. That would cap a large machine at 20,000 a second, while its single lookups use many loops. So a batch is divided by position among up to 8. Three cores have only one loop, so these figures do not show that gain.
+- **One event loop** spent 50 µs on an id with 20 replicas. That would cap a large machine at 20,000 a second, while its single lookups use many loops. So a batch is divided by position among up to 8. Only the figures of 32 cores include that; it was not timed by itself.
 
 ## What stands in the way
 
