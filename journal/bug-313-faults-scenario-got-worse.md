@@ -1,6 +1,6 @@
 # Bug 313: `faults.json` fails worse than at `9970e67`
 
-State: open
+State: partly fixed
 
 **Found by** three alternating runs of each commit at full size, on an idle 32-core machine with one disk. No run had a violation.
 
@@ -28,5 +28,18 @@ The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scen
 | The governor counts real time ([bug 231](bug-231-new-only-misses-its-time.md)). | At full size the scenario passes, with new-only at 164.8 s and all 22,400 lookups outside faults answered. |
 | Small stores [refresh their deadlines together](intents.md#who-refreshes). | 81,000 calls instead of 547,000. |
 | A commit takes [one sync instead of two](syncs.md). | The simulator has no such limit. |
+
+**On real sockets,** `1f59557` ran six times on 32 idle cores, with seed 1. No run had a violation. All had the four phases, and outside faults found all stored content and stored every announce. They were not alternated with `9970e67`.
+
+| Verdict | Absent lookups `NOT_FOUND` outside faults, % | New-only at, s | CPU time, s | Wait for the host's CPUs, s |
+|---|---|---|---|---|
+| fails | 99.799 | 169.0 | 3,786 | 397, with a later benchmark |
+| fails | 99.783 | 173.6 | 3,511 | 24 |
+| fails | 99.645 | 172.4 | 3,393 | 3 |
+| passes | 100 | 164.4 | 3,282 | 4 |
+| fails | 99.898 | 167.0 | 3,652 | 261 |
+| passes | 99.972 | 171.3 | 3,609 | 89 |
+
+**What is left.** The regression is gone, but four runs miss 99.9%, and their failed lookups were not kept. The first suspect is [bug 149](bug-149-slow-recovery.md): the scenario looks up expired content, which has a filter entry, and one suspect beside two wiped disks holds that. A simulated run at `--scale 0.3` had such failures.
 
 **Test.** The scenario, which `make test` does not run.

@@ -316,7 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [310](bug-310-planted-prekeys.md) | a stolen server key opened reads that went to a planted prekey | fixed |
 | [311](bug-311-slow-first-provider-after-a-crash.md) | stored content is slow for 10 s after a crash under load | partly fixed |
 | [312](bug-312-slow-verification-after-saturated-waves.md) | absence returns late after waves on saturated cores | partly fixed |
-| [313](bug-313-faults-scenario-got-worse.md) | `faults.json` fails worse than at `9970e67` | open |
+| [313](bug-313-faults-scenario-got-worse.md) | `faults.json` fails worse than at `9970e67` | partly fixed |
 | [314](bug-314-copied-deadline-without-a-limit.md) | a copied record could bring a deadline of any length | fixed |
 | [315](bug-315-colluders-win-a-disputed-check.md) | colluding bridges could win a disputed check of their conversions | fixed |
 | [316](bug-316-prefetch-sends-a-v1-prefix.md) | a prefetch sent v1 the prefix of stored content | fixed |
