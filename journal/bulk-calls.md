@@ -94,7 +94,20 @@ What stands in the way:
 
 - **A renewal of 100 ids** is 600 requests and 300 handshakes, at about 1.2 ms a request. The target allows 0.5 ms. The provider can't send fewer, unless one request carries both keyspaces, which would still need two fsyncs. An `Extend` that waits for a shared sync was not built.
 - **Lookups are slower during the faster announce,** on cores that it nearly fills. I did not separate that from the larger windows.
-- **A short announce may have become slower.** 20,000 ids on 60 servers with 1% loss took 7.9 s and 1.3 cores, against 5.5 s and 2.0 at `f01beafe`, and lookups had a p99 of 317 ms against 210. That is one run each, and the cause is not traced.
+- **One announce on a small network has become slower.** 20,000 ids on 60 servers in one process, with 1% loss, took 7.9, 14.8 and 7.7 s, against 5.5, 6.2 and 6.4 s at `f01beafe`. The CPU time a copy is about the same, and fewer cores are busy, so it waits more. The simulator, without CPU time, has the opposite: 3.5 s against 13.5. So I suspect that larger bursts make the servers' budgets pause, but the transport and the store changed too, and I did not bisect.
+
+A single announce has a p50, p90 and p99 of 399, 544 and 703 ms, against a target of 720. That is the 600 announces of `lookup.json` without its readers, in the simulator.
+
+## What slow links pay
+
+`slow-links.json` with 90,000 ids, simulated once. The calm p99 is 84 ms to the first provider, and 167 ms for absence.
+
+| | All ids stored | `Store`s | p99 in the first 20 s: first provider; absence |
+|---|---|---|---|
+| `f01beafe` | 26.7 s | 32,007 | 160; 306 ms |
+| `2d4d8272` | 19.8 s | 18,683 | 187; 406 ms |
+
+So the announce is faster, and lookups pay for it: absence takes 2.4 times its calm p99 instead of 1.8, and the target is 1.5. A link of 20 Mbit/s carries 30 kB in 12 ms, and so counts as fast. Halving `maxTransmissionTime` would exclude it; that was not tried, and may return busy machines to small requests.
 
 ## The comparison's timeout
 
