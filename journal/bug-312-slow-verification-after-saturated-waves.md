@@ -15,6 +15,8 @@ No run had a violation. In runs 1 to 3, 3 to 5 downgrades timed out.
 
 **Cause.** The [budget](background-budget.md) keeps reads prompt, but the cores stay busy for a minute. The failing lookups met 8 to 10 replicas that had restarted and still withheld their coverage. With so many restarts, too few key filters prove anything either. Each such lookup sends about 50 requests, which slows the verifications further. The budget charged each short step for its waits in the run queue, and verifications and probes queued behind hundreds of them.
 
-**Fix.** [Short steps share a turn](cheaper-joins.md#saturated-cores), verifications go first, and probes skip the budget. One run then passed, with absence back after 12 and 22 s, where the run before it took 50 and 60 s.
+**Fix.** [Short steps share a turn](cheaper-joins.md#saturated-cores), verifications go first, and probes skip the budget. The scenario then passed 3 runs of 3 at `3d039c3d`, with absence back 6 to 25 s after a crash ended, where a run before the fix took 50 and 60 s.
+
+**What remains.** Those runs did not count the downgrades that time out, and the variant with wiped disks was not repeated.
 
 **Test.** That scenario, which `make test` does not run.

@@ -12,6 +12,7 @@ Unless marked idle, figures are single runs on 3 cores of a busy 32-core AMD EPY
 | Each filter key is streamed once; packed table and entries | 35; 22 | 156 | 24 |
 | Witnesses vouch for leases, and a lease is hashed once for all pages; also [fewer compactions](syncs.md#compactions) | 24; 13 | 157 | 14 |
 | Three sources pull a large difference, with fewer scans | 23; 14 | 155 | 14 |
+| `3d039c3d`, three runs at once on 8 idle cores each | 19 to 21; 11 to 12 | 155 to 156 | 12 |
 
 The changes of one row were not timed apart. In the profiles, verifying leases fell from 3.9 s to under 0.3, the store's writes from 7.4 to 5.0 s, and compactions from 3.9 to 1.0 s. The first row may include filter pulls of the benchmark's own set-up, for which it now waits.
 
@@ -60,7 +61,7 @@ Short steps now share a turn, verifications go before copies and those before up
 
 In two runs of 20,000 peers, a tenth of the joins took over 220 to 370 s. Catch-up moved 100 GB of records and sketches, and 36 GB for filters. The scans and turns above, which only the second run had, did not lower those bytes. By reading and from the sizes of the calls, the cause is sources that lag behind bulk writes. A sketch costs as much for an entry that the source lacks as for one that it brings, one request covered 2,900 differences, and a busy source asks for a pause of 4 s after each.
 
-Such sketches now share a request, up to 16 of them. A filter's pull prefers another source to a laggard, and a page asks further witnesses. In the simulator, a pull from a source that lacks 30,000 of 120,000 records takes 5 requests. The sketches of records still have as many bytes.
+Such sketches now share a request, up to 16 of them. A filter's pull prefers another source to a laggard, and a page asks further witnesses. In the simulator, a pull from a source that lacks 30,000 of 120,000 records takes 5 requests instead of 19. The sketches of records still have as many bytes.
 
 ## One queue
 
@@ -72,5 +73,5 @@ Such sketches now share a request, up to 16 of them. A filter's pull prefers ano
 |---|---|
 | 12 µs a copy | Of 34 CPU s: the collector 5.7, the joiner's store 5.0, digests of records 4.0, reading entries and leases at the sources 3.6, Pebble's flushes and compactions 2.7, parsing and hashing 1.4, transport and encoding about 5. A page has 200 B records with pointers at both ends. Rows that go from disk to wire to disk would remove most of the collector's and the parser's parts. |
 | 150 B a copy | Records 133, filter 14, packet headers 9. An entry repeats two lengths and a provider code, which are 3 B. |
-| A return in 4 s | 18.6 s. Opening the stores takes 2.1 s, and one digest for each source about 2 s at both ends. The filter took 6.5 s, since refreshed deadlines change no count and all sources sketched at once. One now goes first, which is not in that figure. |
+| A return in 4 s | 18.6 s. Opening the stores takes 2.1 s, and one digest for each source about 2 s at both ends. The filter took 6.5 s, since refreshed deadlines change no count and all sources sketched at once. One now goes first, and a return then took 13 to 14 s on idle cores. |
 | A return in 5 MB | 10 MB. The records are 3.4 MB. A selected entry brings its lease each time, where a streamed one does not. |
