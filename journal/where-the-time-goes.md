@@ -113,3 +113,7 @@ The last machines of a bulk write are no busier than the others, so they waited 
 ## Run 4
 
 The question: do the fixes for the tails of bulk calls and of joins work at full size, and does the migration finish a second time?
+
+## Run 5
+
+The question: was run 4 worse because of its machines or its code? The same binary runs once more, on new machines. The budget allows 124 of them.
