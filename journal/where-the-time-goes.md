@@ -110,9 +110,23 @@ The question: does the migration finish once the conversion pass no longer waits
 
 The last machines of a bulk write are no busier than the others, so they waited for other machines. The last of a wave are slower ones.
 
-## Run 4
+## Run 4: `a46ee41`, 128 machines of 4 cores
 
 The question: do the fixes for the tails of bulk calls and of joins work at full size, and does the migration finish a second time?
+
+It finished the migration at the same times, without a violation, but **missed two targets**: 99.79% of the lookups outside faults, and 57.7 million ids, or 95.2%. The checker lists 315 suspected losses, which are stored ids whose last lookup was `UNAVAILABLE`.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Last tenth: busy, stolen, % |
+|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 73 | 4, 9, 11, 1, 76 | 14, 21 |
+| Bulk writes | 300 | never | never | never | 38, 23, 12, 2, 25 | 63, 10 |
+| First wave | 100 | 660 | never | never | 41, 22, 11, 1, 24 | 74, 11 |
+| Recovery from the split | 10 | 30 | 73 | never | 57, 25, 10, 1, 8 | 79, 14 |
+| Second wave | 70 | 409 | never | never | 43, 22, 11, 1, 23 | 70, 9 |
+| New-only reaches the peers | 15 | 24 | 27 | 28 | 38, 21, 11, 1, 29 | 62, 5 |
+| Recovery from the power loss | 10 | 19 | never | never | 35, 21, 11, 2, 32 | 61, 17 |
+
+Both tails grew: the median bulk call at 140 s took 94 s instead of 25, and catch-up moved 132 GB instead of 99. Two things had changed. The code had the two fixes (`2d4d827` and `e11e4e1`), which only the simulator had supported. And the machines were worse: during the bulk writes, other guests took 36% of the CPU time at p90 and up to 89%, against 20 to 25% and 69%.
 
 ## Run 5
 
