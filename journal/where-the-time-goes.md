@@ -128,6 +128,34 @@ It finished the migration at the same times, without a violation, but **missed t
 
 Both tails grew: the median bulk call at 140 s took 94 s instead of 25, and catch-up moved 132 GB instead of 99. Two things had changed. The code had the two fixes (`2d4d827` and `e11e4e1`), which only the simulator had supported. And the machines were worse: during the bulk writes, other guests took 36% of the CPU time at p90 and up to 89%, against 20 to 25% and 69%.
 
-## Run 5
+## Run 5: `a46ee41`, 124 machines of 4 cores
 
 The question: was run 4 worse because of its machines or its code? The same binary runs once more, on new machines. The budget allows 124 of them.
+
+**It points to the machines.** Other guests took 7 to 13% at p90 this time, and up to 75%. The run finished the migration without a violation, answered 99.989% of the lookups outside faults, and stored 60.56 million ids. It cannot show whether the two fixes help or harm on machines like those of run 4, since no run of the earlier code had such machines.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Last tenth: busy, stolen, % |
+|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 73 | 4, 9, 3, 1, 83 | 13, 2 |
+| Bulk writes | 300 | 447 | 497 | 518 | 39, 28, 4, 3, 26 | 74, 4 |
+| First wave | 100 | 173 | 230 | 462 | 39, 23, 3, 2, 34 | 85, 7 |
+| Recovery from the split | 10 | 0 | 13 | 27 | 41, 22, 2, 1, 34 | 64, 2 |
+| Second wave | 70 | 63 | 76 | 152 | 44, 24, 1, 2, 29 | 86, 3 |
+| New-only reaches the peers | 15 | 25 | 27 | 29 | 13, 15, 2, 2, 69 | 27, 3 |
+| Recovery from the power loss | 10 | 1 | 3 | 75 | 16, 17, 4, 2, 61 | 32, 1 |
+
+| Lookups, ms | First provider, p50 / p99 | Not found, p50 / p99 |
+|---|---|---|
+| Calm | 11 / 75 | 19 / 129 |
+| Bulk writes | 12 / 129 | 32 / 248 |
+| First wave | 15 / 128 | 112 / 3,897 |
+| Second wave | 14 / 73 | 27 / 143 |
+
+The last machines of both waves were the busiest, at 85% against about 65%.
+
+## What stands in the way
+
+- **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
+- **Silent replicas in a wave.** Absence needs 18 of 20 replicas, so 3 that restart or are starved cost seconds. [Leads](leads.md) has the measurement.
+- **Catch-up's bytes.** It moved 82 to 132 GB, where the joins' entries are at most 55 GB.
+- **The cost of a copy.** The bulk writes keep the machines two-thirds busy, where the floors allow under 15%. The profile is flat: in run 2, no package had over 5% of the cores.
