@@ -63,7 +63,7 @@ In two runs of 20,000 peers, a tenth of the joins took over 220 to 370 s. Catch-
 
 Such sketches now share a request, up to 16 of them. A filter's pull prefers another source to a laggard, and a page asks further witnesses. In the simulator, a pull from a source that lacks 30,000 of 120,000 records takes 5 requests instead of 19. The sketches of records still have as many bytes.
 
-**The only run on real machines with those three changes was worse.** The median join of the first wave took three times as long, catch-up moved 131 GB, and a third of the servers were catching up instead of an eighth. That run also had other changes, and twice the timeouts of writes before any wave, so the cause is not known. Replies of up to 800 kB that time out, and the further witnesses, are suspects. Compare runs with and without them first.
+**Real machines have not shown whether those three changes gain anything.** Of [two runs](where-the-time-goes.md) with them, one on slower machines was worse, with 132 GB of catch-up, and one on faster machines was better, with 82 GB instead of 99. Replies of up to 800 kB may time out on starved machines.
 
 ## One queue
 

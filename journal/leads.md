@@ -59,3 +59,7 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.
+
+## A waiver that restores no absence
+
+`TestMembershipCommandsRestoreAbsence` failed once in `make test`, and in 2 of 24 runs alone, at `a46ee41`. It failed in none of 39 runs at `f01beafe`, so this is probably a regression. For 30 s after `membership waive`, all 5 joiners counted as new to the key, and the lookup was `UNAVAILABLE`. No answer was wrong. The cause is not known.
