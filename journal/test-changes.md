@@ -868,3 +868,11 @@ The verdicts are those of a model that did not write the changes.
 | `lab/filtermodel` | It has [the product's coverage rules](key-filter-model.md#the-products-coverage-rules), and two weaker properties. Seven mutations replace three of rules that the product lacks. | Not reviewed. |
 | The mutation "the refresh of deadlines" | It follows a new source line, and still makes no key due. | Accepted from its description. |
 | The governor's simulation | It can let epochs lag, which no earlier test does. | Accepted from its description. |
+
+## Scenarios and reports
+
+| File | Change | Independent verdict |
+|---|---|---|
+| `announce.json` | `write_grace` is 40 s instead of 1 h, because the step of its pacing stage waited that long for the servers that its churn stage had crashed. Its load is unchanged. It is a benchmark, and no longer covers the production grace. | Read by a model that did not write it; not run at full size. |
+| `lab/checker` | The report also prints the background ids without a result. No rule or verdict changed. | Not reviewed. |
+| `lab/seeds` | The summary also gives the failed calls without the seeds that destroy most disks of a key. No seed's verdict changed. | Read by a model that did not write it. |
