@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -135,32 +134,6 @@ func TestRecordOnThreeUnlistedServersIsNotReportedMissing(t *testing.T) {
 			}
 		})
 	})
-}
-
-// The leader crashes before it has committed the counter that followed the first grant.
-func TestBackupFromBeforeTheFirstGrantIsANewIncarnation(t *testing.T) {
-	n := simtest.NewNetwork(t, 9, 0, simtest.DisableTimedRepair)
-	server := n.AddPeer(config.RoleServer, simtest.OldVersion)
-	n.Partition([]*simulation.Node{server})
-	n.Run(time.Second)
-	backup := server.Disk.Clone()
-	n.Heal()
-	member := server.Peer.GetHolder(simtest.OldVersion).Member
-	if !n.RunUntil(time.Minute, func() bool {
-		return member.GetView() != nil && member.NewReceipt(member.NewSnapshot(), member.GetView().Epoch).IsAcknowledged
-	}) {
-		t.Fatal("the server acknowledges no write")
-	}
-	incarnation := simtest.GetIncarnation(server)
-	server.Crash()
-	simtest.Crash(n.Coordinators...)
-	simtest.Start(n.Coordinators...)
-	server.Disk = backup
-	server.Start()
-	n.WaitUntilReady()
-	if simtest.GetIncarnation(server) == incarnation {
-		t.Error("the backup was accepted, expected a new incarnation")
-	}
 }
 
 // The holders reach only the coordinators while they stop, so they can pass no record on, and do not leave.

@@ -380,17 +380,7 @@ func checkMoveOfNamedCoordinators(t *testing.T, isMoveDuringCut bool) {
 	n := simtest.NewNetwork(t, 9, 0)
 	addresses := map[string][]netip.Addr{}
 	n.LookupHost = func(name string) ([]netip.Addr, error) { return slices.Clone(addresses[name]), nil }
-	for _, node := range slices.Concat(n.Coordinators, n.Peers) {
-		node.Crash()
-		node.Start()
-	}
-	n.WaitUntilReady()
-	for _, node := range n.Coordinators {
-		name := config.HostName{Name: node.Name + ".test", Port: node.Endpoint.Address.Port()}
-		addresses[name.Name] = []netip.Addr{node.Endpoint.Address.Addr(), n.NewCoordinator().Endpoint.Address.Addr()}
-		n.MustConfigure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: node.Key.ID()}, HostName: name}})
-		n.Run(2 * time.Second)
-	}
+	listCoordinatorsByName(n, addresses)
 	if isMoveDuringCut {
 		for index := range n.Coordinators {
 			electLeader(n, index)

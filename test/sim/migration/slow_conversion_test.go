@@ -159,13 +159,19 @@ func TestConversionBehindStalledBatchesKeepsItsTimeout(t *testing.T) {
 	}
 }
 
-func TestShortThrottleWaitsOfFailedBatchesExtendNoCall(t *testing.T) {
-	const callCount, timeout = 12, 15 * time.Second
+// newThrottledNewOnlyNetwork returns a network whose old client announces at most bytesPerSecond.
+func newThrottledNewOnlyNetwork(t *testing.T, bytesPerSecond int) *simtest.Network {
 	n := newNewOnlyNetwork(t, simtest.UseProductionLifetime)
 	n.OldClient.Crash()
-	n.OldClient.MaxAnnounceRate = 200_000
+	n.OldClient.MaxAnnounceRate = bytesPerSecond
 	n.OldClient.Start()
 	n.WaitUntilReady()
+	return n
+}
+
+func TestShortThrottleWaitsOfFailedBatchesExtendNoCall(t *testing.T) {
+	const callCount, timeout = 12, 15 * time.Second
+	n := newThrottledNewOnlyNetwork(t, 200_000)
 	dropConversions(n)
 	finishedCount := 0
 	for range callCount {
@@ -212,11 +218,7 @@ func TestRestartKeepsTheConversionsOfAnUnfinishedList(t *testing.T) {
 
 func TestThrottledCallsEndSoonAfterBridgesFallSilent(t *testing.T) {
 	const callCount, timeout = 12, 15 * time.Second
-	n := newNewOnlyNetwork(t, simtest.UseProductionLifetime)
-	n.OldClient.Crash()
-	n.OldClient.MaxAnnounceRate = 100_000
-	n.OldClient.Start()
-	n.WaitUntilReady()
+	n := newThrottledNewOnlyNetwork(t, 100_000)
 	finishedCount := 0
 	for range callCount {
 		n.OldClient.Peer.Provide(n.NewContents(3000), timeout, func([]announce.Result, error) { finishedCount++ })

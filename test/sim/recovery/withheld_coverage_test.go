@@ -101,17 +101,13 @@ func TestWaiverEndsTheWaitForAReplicaThatNeverReturns(t *testing.T) {
 	n.ExpectAbsent(n.NewContents(5))
 }
 
-// The backup is of a cleanly stopped server, and is restored before that would have renewed again.
+// expectBackupRefusedAfterFirstAcknowledgement restores backup once server acknowledges writes.
 // The leader crashes too, and with it every counter that it has not committed.
-func TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement(t *testing.T) {
-	n := simtest.NewNetwork(t, 9, 0, simtest.DisableTimedRepair)
-	server := n.GetServers()[0]
-	n.Stop(server)
-	backup := server.Disk.Clone()
-	server.Start()
+func expectBackupRefusedAfterFirstAcknowledgement(t *testing.T, n *simtest.Network, server *simulation.Node, backup simulation.Disk) {
+	t.Helper()
 	member := server.Peer.GetHolder(simtest.OldVersion).Member
 	if !n.RunUntil(time.Minute, func() bool {
-		return member.NewReceipt(member.NewSnapshot(), member.GetView().Epoch).IsAcknowledged
+		return member.GetView() != nil && member.NewReceipt(member.NewSnapshot(), member.GetView().Epoch).IsAcknowledged
 	}) {
 		t.Fatal("the server acknowledges no write")
 	}
@@ -125,6 +121,26 @@ func TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement(t *testing.
 	if simtest.GetIncarnation(server) == incarnation {
 		t.Error("the backup was accepted, expected a new incarnation")
 	}
+}
+
+// The backup is of a cleanly stopped server, and is restored before that would have renewed again.
+func TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement(t *testing.T) {
+	n := simtest.NewNetwork(t, 9, 0, simtest.DisableTimedRepair)
+	server := n.GetServers()[0]
+	n.Stop(server)
+	backup := server.Disk.Clone()
+	server.Start()
+	expectBackupRefusedAfterFirstAcknowledgement(t, n, server, backup)
+}
+
+func TestBackupFromBeforeTheFirstGrantIsANewIncarnation(t *testing.T) {
+	n := simtest.NewNetwork(t, 9, 0, simtest.DisableTimedRepair)
+	server := n.AddPeer(config.RoleServer, simtest.OldVersion)
+	n.Partition([]*simulation.Node{server})
+	n.Run(time.Second)
+	backup := server.Disk.Clone()
+	n.Heal()
+	expectBackupRefusedAfterFirstAcknowledgement(t, n, server, backup)
 }
 
 func TestShrinkKeepsTheLastHolderInEveryQuorum(t *testing.T) {
