@@ -24,7 +24,7 @@ func TestGuaranteesAndKnownIssuesNameExistingTests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{"docs/guarantees.md", "docs/known-issues.md"} {
+	for _, path := range []string{"docs/guarantee-tests.md", "docs/known-issues.md"} {
 		page, err := fs.ReadFile(root, path)
 		names := regexp.MustCompile(namePattern).FindAllString(string(page), -1)
 		if err != nil || len(names) == 0 {
