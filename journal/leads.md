@@ -59,7 +59,3 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.
-
-## A waiver that restores no absence
-
-`TestMembershipCommandsRestoreAbsence` failed once in `make test`, and in 2 of 24 runs alone, at `a46ee41`. It failed in the same way in 1 of 40 runs at `f01beafe`, so the defect is older, and these counts cannot say whether it has become more frequent. For 30 s after `membership waive`, all 5 joiners counted as new to the key, and the lookup was `UNAVAILABLE`. No answer was wrong. The cause is not known. A copy of the test whose lookups after the waivers had a timeout of 6 s instead of 30 passed 44 runs of 44, which may be chance, or may point to the reader.

@@ -26,7 +26,9 @@ type server struct {
 	proof.Server
 	// isWaiting means that a read is in flight, and wasRead that one has been sent.
 	isWaiting, wasRead bool
-	hopCount           int
+	// readTime is when the last read was sent.
+	readTime time.Duration
+	hopCount int
 	// received is the context of its last reply to a read, or nil.
 	received    *wire.Context
 	receiveTime time.Duration
@@ -254,7 +256,7 @@ func (s *directSearch) retry(attempt int) {
 		s.retrySources()
 	}
 	s.askFilters(attempt >= wideAttempt && !s.lookup.mayBeQueued()) // at the first retry, the slowest replies are mostly about to arrive
-	s.pollView()
+	s.pollReplica()
 	// The cached view may be stale, or a record may be on servers that are not members. But while
 	// no server at all replies, a walk would only add to what delays them.
 	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt && (s.view == nil || s.router.HasReplySince(s.lookup.startTime)))

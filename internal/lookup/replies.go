@@ -112,6 +112,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if previous != nil {
 		read.Previous = &previous.evidence
 	}
+	hadGap := state.GetEvidence().IsReplica() && state.GetEvidence().HasStanding()
 	judged := s.tracker.AddRead(&state.Server, read)
 	if state.isBlocker && judged.IsReplica() {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
@@ -147,6 +148,9 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		s.hasAuthority = true
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
+		}
+		if hadGap && s.view != nil && s.getProof() != proof.Exhaustive {
+			s.followCatchUp()
 		}
 	}
 	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {

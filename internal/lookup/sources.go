@@ -62,8 +62,7 @@ func (s *directSearch) isAwaitingSources() bool {
 // retrySources asks the missing sources again, the replicas that named no sources,
 // and a few others whose gaps are open, which may have caught up.
 func (s *directSearch) retrySources() {
-	gaps := s.tracker.JudgeGaps()
-	if gaps == nil {
+	if s.tracker.JudgeGaps() == nil {
 		return
 	}
 	for _, state := range s.servers {
@@ -74,11 +73,7 @@ func (s *directSearch) retrySources() {
 	if s.lookup.attempt >= wideAttempt {
 		pollCount = quorum.MinHolderCount
 	}
-	for _, index := range s.router.Random().Perm(len(s.replicas)) {
-		state := s.replicas[index]
-		if state.isWaiting || !s.hasAnswered(state) || s.tracker.IsCounted(&state.Server, gaps) {
-			continue
-		}
+	for _, state := range s.listUncounted() {
 		if (!state.HasDescribedGap() || pollCount > 0) && s.lookup.tryRetry() {
 			pollCount--
 			s.read(state.Endpoint, nil, true)
