@@ -24,6 +24,8 @@ type database struct {
 	failure   *failure
 	watermark *watermark
 	readCost  readCost
+	// mergeGate is nil without databaseConfig.mergesForReads.
+	mergeGate *mergeGate
 	// deletedCount is the rows deleted since opening or the last reclaim.
 	deletedCount atomic.Int64
 	// transactions counts the calls that Close waits for.
@@ -63,7 +65,7 @@ type databaseConfig struct {
 	// a loss of power, a damaged end of the log can then look like an intact database of an earlier update. So
 	// the owner must treat every unclean start as a possible rollback. See journal/syncs.md.
 	hasLazyWatermark bool
-	// mergesForReads compacts the database once its sorted runs have cost reads as much.
+	// mergesForReads compacts the database once its sorted runs have cost reads as much. It also installs a mergeGate.
 	mergesForReads bool
 	// onTruncation, if set, lets a database that has lost only its latest updates
 	// open. It gets the cause, and adds the mutations that must become durable before
@@ -89,6 +91,7 @@ func openDatabase(config databaseConfig, durableNumber uint64) (*database, error
 		_ = d.Close() // it could only repeat err
 		return nil, classifyOpenError(err)
 	}
+	d.mergeGate.activate()
 	return d, nil
 }
 
@@ -103,7 +106,9 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 		return err
 	}
 	options := newOptions(config.fileSystem, d.failure, d.watermark, config.tune)
-	d.split = options.Comparer.Split
+	if d.split = options.Comparer.Split; config.mergesForReads {
+		d.mergeGate = installMergeGate(d, options)
+	}
 	if d.pebble, err = openPebble(config.directory, options); err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func newOptions(fileSystem vfs.FS, failure *failure, mark *watermark, tune tunin
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	// The default scheduler wakes every 100 ms to notice a higher concurrency
-	// limit. Here only openPebble raises it, so this variant loses nothing.
+	// limit. Here grantWaiting follows each raise, so this variant loses nothing.
 	options.Experimental.CompactionScheduler = &compactionScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), failure: failure}
 	tune(options)
 	return options
@@ -105,9 +105,7 @@ func openPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 	}
 	scheduler := options.Experimental.CompactionScheduler.(*compactionScheduler)
 	scheduler.isEnabled.Store(true)
-	if isGranted, grant := scheduler.TrySchedule(); isGranted {
-		grant.Done() // starts the waiting compactions, which Pebble does not request again
-	}
+	scheduler.grantWaiting()
 	return database, nil
 }
 
@@ -138,6 +136,15 @@ type compactionScheduler struct {
 	failure *failure
 	// isEnabled is set by openPebble.
 	isEnabled atomic.Bool
+	// gate is nil unless the database is a record store.
+	gate *mergeGate
+}
+
+// grantWaiting starts the waiting compactions, which Pebble does not request again.
+func (s *compactionScheduler) grantWaiting() {
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
 }
 
 func (s *compactionScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
@@ -150,7 +157,7 @@ type compactionLimit struct {
 }
 
 func (l compactionLimit) GetAllowedWithoutPermission() int {
-	if !l.scheduler.isEnabled.Load() || l.scheduler.failure.get() != nil {
+	if !l.scheduler.isEnabled.Load() || l.scheduler.failure.get() != nil || !l.scheduler.gate.allowsMerge() {
 		return 0
 	}
 	return l.DBForCompaction.GetAllowedWithoutPermission()

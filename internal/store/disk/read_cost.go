@@ -33,14 +33,8 @@ func (d *database) addSeekCost(seekCost int) {
 	if metrics.Levels[0].Sublevels == 0 || metrics.ReadAmp() == 1 {
 		d.readCost.excess.Store(0)
 	} else if d.readCost.excess.Add(uncheckedCost*int64(metrics.ReadAmp()-1)) >= minMergeCost+metrics.Total().TablesSize/mergedBytesPerCost {
-		if d.readCost.excess.Store(0); d.hasRoomForMerge(uint64(metrics.Total().TablesSize)) {
+		if d.readCost.excess.Store(0); d.mergeGate.hasSpaceFor(min(uint64(metrics.Total().TablesSize), maxMergeSize)) {
 			d.startReclaim(0)
 		}
 	}
-}
-
-// hasRoomForMerge keeps reads from filling the disk, which would fail the store. It is true if the free space is unknown.
-func (d *database) hasRoomForMerge(tableSize uint64) bool {
-	usage, err := d.config.fileSystem.GetDiskUsage(d.config.directory)
-	return err != nil || usage.AvailBytes/2 >= min(tableSize, 2*maxBaseLevelSize) // the other keyspace may merge too
 }
