@@ -63,19 +63,32 @@ func (r *read) listOutlineDigests(entries []store.IndexEntry, reply *wire.QueryR
 	outline := make(record.Outline, 0, firstPageSize)
 	for len(entries) > 0 {
 		var page []store.IndexEntry
-		if page, entries = splitKeys(entries); len(page) > r.pageSize || len(digests) == wire.MaxGroupCount {
+		page, entries = splitKeys(entries)
+		if outline, isComplete = appendOutline(outline[:0], page, r.pageSize); !isComplete || len(digests) == wire.MaxGroupCount {
 			return false
-		}
-		outline = outline[:0]
-		for i, entry := range page {
-			// With two claims of one provider, a reader could not tell which lease each has.
-			if entry.IsWithdrawn || i > 0 && entry.Provider == page[i-1].Provider {
-				return false
-			}
-			outline = append(outline, record.OutlineEntry{Fingerprint: entry.Fingerprint, LeaseDigest: entry.LeaseDigest})
 		}
 		digests = append(digests, record.PageDigest{Label: record.GetPageLabel(getPosition(page)), Hash: hasher.ComputeOutlineHash(outline)})
 	}
 	reply.Digests = digests
 	return true
+}
+
+// appendOutline takes the unexpired entries of one position. It returns false if the page would omit any.
+func appendOutline(outline record.Outline, entries []store.IndexEntry, pageSize int) (_ record.Outline, isComplete bool) {
+	var previousClaim *store.IndexEntry
+	claimCount := 0
+	for i := range entries {
+		switch entry := &entries[i]; {
+		case entry.IsWithdrawn:
+			if withdrawal := (record.OutlineEntry{LeaseDigest: entry.LeaseDigest}); !slices.Contains(outline, withdrawal) {
+				outline = append(outline, withdrawal)
+			}
+		case previousClaim != nil && entry.Provider == previousClaim.Provider:
+			return outline, false // with two claims of one provider, a reader could not tell which lease each has
+		default:
+			outline = append(outline, record.OutlineEntry{Fingerprint: entry.Fingerprint, LeaseDigest: entry.LeaseDigest})
+			previousClaim, claimCount = entry, claimCount+1
+		}
+	}
+	return outline, claimCount <= pageSize && len(entries)-claimCount <= record.MaxPageWithdrawalCount
 }

@@ -2,6 +2,7 @@ package lookup_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
@@ -44,6 +45,29 @@ func TestOnlyReadsOfPagesReachTheRowsOfAStore(t *testing.T) {
 		}
 		if result := n.ExpectOutcome(n.OldClient, c.content, c.expected); readCount > c.maxReadCount || result.IsPartial {
 			t.Errorf("%+v took %d reads of rows, expected a whole result after at most %d", result, readCount, c.maxReadCount)
+		}
+	}
+}
+
+func TestWithdrawalsSendNoReadOfDigestsToTheRows(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLeases)
+	contents := n.Store(n.OldClient, 50)
+	shared, withdrawn := contents[0], contents[1]
+	plantProviders(n, simtest.OldVersion, shared, 5)
+	n.Withdraw(n.OldClient, contents)
+	n.Run(time.Minute)
+	for _, c := range []struct {
+		content       []byte
+		expected      lookup.Outcome
+		providerCount int
+	}{{withdrawn, lookup.NotFound, 0}, {shared, lookup.Found, 5}} {
+		readCount := 0
+		for _, server := range n.GetServers() {
+			holder := server.Peer.GetHolder(simtest.OldVersion)
+			holder.Records = pageReadCounter{holder.Records, keyspace.NewPrefix(holder.Scheme.Locate(c.content), keyspace.BitCount), &readCount}
+		}
+		if result := n.ExpectOutcome(n.OldClient, c.content, c.expected); readCount > 3 || result.IsPartial || len(result.Providers) != c.providerCount {
+			t.Errorf("%+v took %d reads of rows, expected %d providers after at most 3", result, readCount, c.providerCount)
 		}
 	}
 }
