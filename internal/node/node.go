@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,17 +152,25 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 	}
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
 	quota := c.Settings.GetQuota()
-	for _, scheme := range c.Software.Schemes {
-		records, err := disk.RecoverRecords(fileSystem, getStoreDirectory(c.DataDirectory, scheme.Version()), scheme, quota, func(damage error) {
-			n.logger.Error("the store is damaged or restored; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
+	stores, errs := make([]*disk.Records, len(c.Software.Schemes)), make([]error, len(c.Software.Schemes))
+	var group sync.WaitGroup // the server is silent until all are open
+	for i, scheme := range c.Software.Schemes {
+		group.Go(func() {
+			stores[i], errs[i] = disk.RecoverRecords(fileSystem, getStoreDirectory(c.DataDirectory, scheme.Version()), scheme, quota, func(damage error) {
+				n.logger.Error("the store is damaged or restored; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
+			})
 		})
-		if err != nil {
-			return fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), err)
-		}
-		n.resources = append(n.resources, records)
-		peerConfig.Stores[scheme.Version()] = records
 	}
-	return nil
+	group.Wait()
+	for i, scheme := range c.Software.Schemes {
+		if errs[i] != nil {
+			err = cmp.Or(err, fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), errs[i]))
+			continue
+		}
+		n.resources = append(n.resources, stores[i])
+		peerConfig.Stores[scheme.Version()] = stores[i]
+	}
+	return err
 }
 
 // Close stops the node at once, as a crash would, except that a stream learns the result of

@@ -29,7 +29,9 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		p.handleQuery(caller, request, send)
 	case *wire.Store:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Store(caller, request, send) })
+			holder.CheckCredential(caller.ID, request.Credential, send, func() {
+				holder.RunWhenIndexed(func() { holder.Store(caller, request, send) })
+			})
 		}
 	case *wire.Reserve:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
@@ -41,11 +43,13 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Extend:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.Extend(caller, request, send)
+			holder.RunWhenIndexed(func() { holder.Extend(caller, request, send) })
 		}
 	case *wire.Reconcile:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Reconcile(caller, request, send) })
+			holder.CheckCredential(caller.ID, request.Credential, send, func() {
+				holder.RunWhenIndexed(func() { holder.Reconcile(caller, request, send) })
+			})
 		}
 	case *wire.PullFilter:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
@@ -53,7 +57,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Audit:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.Audit(caller.ID, request, send)
+			holder.RunWhenIndexed(func() { holder.Audit(caller.ID, request, send) })
 		}
 	case *wire.Spread:
 		if holder := p.acceptContext(&wire.Context{Keyspace: request.Keyspace}, send); holder != nil {

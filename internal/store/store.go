@@ -105,8 +105,8 @@ type Records interface {
 	// false if they exceed the buffer's capacity, the index is being changed, or the last call has failed.
 	PeekIndex(prefix keyspace.Prefix, buffer []IndexEntry) (entries []IndexEntry, isComplete bool)
 	// ScanOffsets visits the distinct offsets that have entries and a position under prefix, in ascending
-	// order. With a cutoff of 0 or more it omits those whose entries are all expired or withdrawn. It uses
-	// only memory, and visit must not call the store.
+	// order. With a cutoff of 0 or more it omits those whose entries are all expired or withdrawn. Unless the
+	// index is pending it uses only memory. visit must not call the store.
 	ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error
 	// ScanIndex visits what Scan would at the positions in keys whose offset is from first to last, inclusive,
 	// in the order of CompareIndexEntries. It uses only memory. A slice is not empty, has all entries of its offsets,
@@ -139,6 +139,9 @@ type Records interface {
 	// Expire removes the leases and entries that a read with cutoff would skip.
 	// It neither blocks Put for long nor removes what a concurrent Put renews.
 	Expire(cutoff int64) error
+	// IsIndexPending reports, without blocking, whether the store is still reading its rows after a start. ReadPages,
+	// ScanOffsets, the state and the filter work meanwhile. The other blocking methods wait, and PeekIndex returns false.
+	IsIndexPending() bool
 	// GetFilter returns the key filter. Put merges each record's Deadline into it, in the same commit.
 	GetFilter() Filter
 	// GetQuota returns the limits that Put enforces, without blocking.

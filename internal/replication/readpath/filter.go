@@ -15,6 +15,20 @@ func (h *ReadHandler) needsFilterAnswer(read *wire.Read, prefix keyspace.Prefix,
 	return authoritative != keyspace.FullSet() && h.Member.IsLeased() && !replica.NarrowKeys(h.Member.GetKeys(), prefix).Subtract(authoritative).IsEmpty()
 }
 
+// selectFilterAnswer returns the answer that the reply to read has, or nil. While other replicas lack authority,
+// readers need the filters of nearly all, so an answer that nobody has asked for saves them a round trip.
+func (h *ReadHandler) selectFilterAnswer(read *wire.Read, prefix keyspace.Prefix, authoritative keyspace.Set) *wire.FilterAnswer {
+	switch {
+	case h.needsFilterAnswer(read, prefix, authoritative):
+		return h.newFilterAnswer(prefix)
+	case read.After == nil && len(read.MorePrefixes) == 0 && !authoritative.IsEmpty() && h.HasRecoveringNeighbor():
+		if answer := h.newFilterAnswer(prefix); answer != nil && !answer.IsTruncated { // which would cause another read
+			return answer
+		}
+	}
+	return nil
+}
+
 // newFilterAnswer lists the filter's entries under prefix. It returns nil if the filter can rule out none of those keys.
 // The coverage, the lease and the entries are those of one callback, since the filter is in memory.
 func (h *ReadHandler) newFilterAnswer(prefix keyspace.Prefix) *wire.FilterAnswer {

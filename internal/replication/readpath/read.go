@@ -124,8 +124,8 @@ func (r *read) addAuthority(reply *wire.QueryReply) *wire.QueryReply {
 	reply.Requirements = r.recovery.NewRequirements(reply.Standing, prefix, snapshot)
 	if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
 		r.Member.RecordRead()
-		if reply.Authoritative = narrowed; r.dormancy.count == 0 && r.needsFilterAnswer(r.Read, prefix, narrowed) {
-			reply.Filter = r.newFilterAnswer(prefix)
+		if reply.Authoritative = narrowed; r.dormancy.count == 0 {
+			reply.Filter = r.selectFilterAnswer(r.Read, prefix, narrowed)
 		}
 	}
 	return r.addContext(query, reply)

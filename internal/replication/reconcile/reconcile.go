@@ -58,6 +58,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 		}
 		reply.Source = rc.Member.NewSource(request.Keys, request.Context.ViewEpoch, !request.NeedsRecords)
 		if request.NeedsRecords {
+			rc.NoteRecoveringNeighbor()
 			rc.recovery.DescribeOtherHolders(caller.ID, request, reply)
 		}
 	}

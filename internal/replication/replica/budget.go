@@ -58,6 +58,8 @@ type Budget struct {
 	*Scheduler
 	// IsUrgent reports whether lookups wait for this keyspace's copy or verification.
 	IsUrgent func() bool
+	// isIndexPending reports whether this keyspace's steps would wait in its store.
+	isIndexPending func() bool
 	// queues has the waiting steps, in ascending order of priority: for each class, the first steps of sessions and then the later ones.
 	queues [2 * classCount][]step
 }
@@ -77,7 +79,7 @@ func NewScheduler(h host.Host) *Scheduler {
 
 // AddKeyspace returns a Budget that is not urgent.
 func (s *Scheduler) AddKeyspace() *Budget {
-	b := &Budget{Scheduler: s, IsUrgent: func() bool { return false }}
+	b := &Budget{Scheduler: s, IsUrgent: func() bool { return false }, isIndexPending: func() bool { return false }}
 	s.keyspaces = append(s.keyspaces, b)
 	return b
 }
@@ -103,6 +105,10 @@ func (b *Budget) addStep(queue *[]step, work, done func()) {
 func (s *Scheduler) selectQueue(now time.Duration) (selected *[]step) {
 	isUrgent, hasLateReads, highestPriority := false, s.budget.HasLateReads(now), 0
 	for _, b := range s.keyspaces {
+		if b.isIndexPending() {
+			s.timer.Schedule(indexPollInterval)
+			continue
+		}
 		isKeyspaceUrgent := hasLateReads && b.IsUrgent()
 		for rank := range b.queues {
 			queue := &b.queues[rank]

@@ -5,6 +5,7 @@ package replica
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -46,6 +47,8 @@ type Replica struct {
 	retention  retention
 	writeError host.LastError
 	bulkWrites bulkWrites
+	// neighborRecoveryEnd is the uptime at which HasRecoveringNeighbor becomes false.
+	neighborRecoveryEnd time.Duration
 	// credentialEpochs has an epoch in which a view was still in force, or 0 if it ended before the horizon.
 	credentialEpochs map[view.ID]view.Epoch
 }
@@ -56,6 +59,6 @@ func New(config Config) *Replica {
 		Config: config, Version: config.Scheme.Version(), Self: config.Router.GetSelf().Endpoint.ID,
 		retention: retention{hiddenKeys: config.Member.GetRetainedKeys()},
 	}
-	rp.Reservations.Budget = &config.Budget.budget
+	rp.Reservations.Budget, config.Budget.isIndexPending = &config.Budget.budget, func() bool { return rp.Records.IsIndexPending() }
 	return rp
 }

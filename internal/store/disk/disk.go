@@ -6,8 +6,10 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +26,10 @@ var (
 	ErrClosed = errors.New("the store is closed")
 )
 
+// minDeferredCount is the entries from which RecoverRecords builds the index in the background. Fewer
+// take under 50 ms, and a store whose open finds a corrupt table is replaced without a second start.
+const minDeferredCount = 64 << 10
+
 // recordsContent starts the description of a record store's content.
 const recordsContent = "the records of keyspace"
 
@@ -31,6 +37,8 @@ const recordsContent = "the records of keyspace"
 type Records struct {
 	*schema.Records
 	database *reopeningDatabase
+	// stopBuild ends the build of the index.
+	stopBuild context.CancelFunc
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged,
@@ -41,21 +49,21 @@ func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Re
 
 // OpenRecordsOn is OpenRecords on fileSystem.
 func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	return openRecords(databaseConfig{fileSystem: fileSystem, directory: directory}, scheme, quota, nil)
+	return openRecords(databaseConfig{fileSystem: fileSystem, directory: directory}, scheme, quota, math.MaxInt, nil)
 }
 
 // RecoverRecords is OpenRecordsOn, except that a damaged or restored store opens without its
 // state, which makes its server a new incarnation. It keeps its records unless more than the
-// latest updates are lost. onDamage gets the cause.
+// latest updates are lost. onDamage gets the cause. A large store returns while its index is pending.
 func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
 	config := databaseConfig{fileSystem: fileSystem, directory: directory, onTruncation: func(cause error, repair *kv.Batch) {
 		onDamage(cause)
 		schema.DeleteState(repair)
 	}}
-	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota, onDamage) })
+	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota, minDeferredCount, onDamage) })
 }
 
-func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, onRestore func(error)) (*Records, error) {
+func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, minDeferredCount int, onRestore func(error)) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
 	config.formatVersion, config.mergesForReads = schema.RecordsFormatVersion, true
 	config.hasLazyWatermark = true // a server verifies its store after an unclean start
@@ -73,11 +81,20 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	records, err := schema.OpenRecords(database, quota)
+	records, err := schema.OpenUnindexedRecords(database, quota)
+	ctx, stopBuild := context.WithCancel(context.Background())
+	switch {
+	case err != nil:
+	case records.GetCount() < minDeferredCount:
+		err = records.BuildIndex(ctx)
+	default:
+		go func() { _ = records.BuildIndex(ctx) }() // later calls return the error
+	}
 	if err != nil {
+		stopBuild()
 		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
-	return &Records{Records: records, database: database}, nil
+	return &Records{Records: records, database: database, stopBuild: stopBuild}, nil
 }
 
 // SaveState implements store.State. A server calls it before each renewal of its lease, so the
@@ -91,4 +108,7 @@ func (r *Records) SaveState(state []byte) error {
 }
 
 // Close waits for the calls in progress and releases the directory.
-func (r *Records) Close() error { return r.database.Close() }
+func (r *Records) Close() error {
+	r.stopBuild()
+	return r.database.Close()
+}

@@ -97,6 +97,19 @@ func benchmarkServer(b *testing.B, server storetest.Server) {
 		}
 	})
 	b.Run("SingleAnnounces", func(b *testing.B) { benchmarkSingleAnnounces(b, records, server.Scheme) })
+	b.Run("FirstRead", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			storetest.RequireNoError(b, records.Close())
+			b.StartTimer()
+			pprof.Do(b.Context(), pprof.Labels("unit", "start"), func(context.Context) {
+				records, err = RecoverRecords(SystemFS, directory, server.Scheme, store.Quota{}, func(damage error) { b.Error(damage) })
+			})
+			if storetest.RequireNoError(b, err); countPageRecords(b, records, keyspace.NewPrefix(positions[0], keyspace.BitCount)) == 0 {
+				b.Fatalf("the reopened store has no record at %s", positions[0])
+			}
+		}
+	})
 	b.Run("Reopen", func(b *testing.B) {
 		for b.Loop() {
 			storetest.RequireNoError(b, records.Close())

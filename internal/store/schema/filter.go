@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,8 +27,6 @@ const (
 	// maxLogFactor is the logged entries per entry of the filter above which Expire rewrites the log.
 	// An announce logs a key twice, for its intent and its deadline.
 	maxLogFactor = 3
-	// replayBatchSize takes 6 MB during a start.
-	replayBatchSize = 128 << 10
 	// snapshotChunkSize is the entries that a rewrite of the log appends in one update.
 	snapshotChunkSize = 16 * chunkSize
 )
@@ -74,53 +71,23 @@ func (f *filter) open(database *indexedDatabase, quota store.Quota) error {
 		var expiry filterCutoff
 		getRow(reader, filterCutoffTable.newKey(), &expiry)
 		f.nextRowNumber = expiry.rowNumber
-		f.replayRows(reader, filterLogTable.newKey(), newFilterLogKey(expiry.rowNumber))
+		loader := &keyfilter.Loader{Table: &f.Table}
+		f.replayRows(reader, loader, filterLogTable.newKey(), newFilterLogKey(expiry.rowNumber))
 		f.RemoveExpired(expiry.cutoff)
-		f.replayRows(reader, newFilterLogKey(expiry.rowNumber), kv.GetPrefixEnd(filterLogTable.newKey()))
+		f.replayRows(reader, loader, newFilterLogKey(expiry.rowNumber), kv.GetPrefixEnd(filterLogTable.newKey()))
 	})
 }
 
-// replayRows adds many rows at a time, nearly in ascending order, so that few additions miss the processor's caches.
-func (f *filter) replayRows(reader kv.Reader, lower, upper []byte) {
-	var batch, grouped keyfilter.Entries
-	addBatch := func() {
-		grouped = groupByFingerprint(grouped, batch)
-		f.addLogged(grouped)
-		batch = batch[:0]
-	}
+func (f *filter) replayRows(reader kv.Reader, loader *keyfilter.Loader, lower, upper []byte) {
+	defer loader.Flush()
 	for key, value := range reader.Scan(lower, upper) {
 		var entries keyfilter.Entries
 		if f.nextRowNumber = max(f.nextRowNumber, decodeNumberKey(reader, key)+1); !decodeRow(reader, key, value, &entries) {
 			return
 		}
-		if batch = append(batch, entries...); len(batch) >= replayBatchSize {
-			addBatch()
-		}
+		loader.Add(entries)
+		f.loggedCount.Add(int64(len(entries)))
 	}
-	addBatch()
-}
-
-// groupByFingerprint returns entries in buffer, sorted by the first bits in which their fingerprints differ.
-func groupByFingerprint(buffer, entries keyfilter.Entries) keyfilter.Entries {
-	const bitCount = 8
-	lowest, highest := keyfilter.MaxFingerprint, keyfilter.Fingerprint(0)
-	for i := range entries {
-		lowest, highest = min(lowest, entries[i].Fingerprint), max(highest, entries[i].Fingerprint)
-	}
-	var starts [1<<bitCount + 1]int
-	shift := max(bits.Len64(uint64(highest-lowest))-bitCount, 0)
-	for i := range entries {
-		starts[(entries[i].Fingerprint-lowest)>>shift+1]++
-	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
-	}
-	buffer = slices.Grow(buffer[:0], len(entries))[:len(entries)]
-	for _, entry := range entries {
-		start := &starts[(entry.Fingerprint-lowest)>>shift]
-		buffer[*start], *start = entry, *start+1
-	}
-	return buffer
 }
 
 func (f *filter) addLogged(entries keyfilter.Entries) {

@@ -11,7 +11,7 @@ import (
 // ScanFingerprints implements store.Records.
 func (r *Records) ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff int64, visit func(*store.FingerprintBatch)) error {
 	var partialRanges []keyspace.WordRange
-	err := r.indexed.View(func(kv.Reader) {
+	err := r.indexed.viewIndex(func(kv.Reader) {
 		scan := r.indexed.index.NewFingerprintScan(cutoff)
 		defer scan.Close()
 		for offsets := range keys.ScanWordRanges(first, last, 64) {

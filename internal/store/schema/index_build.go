@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"context"
+
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -14,9 +16,10 @@ const (
 )
 
 // buildIndex fills an empty index. It adds all entries as orphans, and then gives them their leases.
-func buildIndex(reader kv.Reader, built *index.Index) {
+func buildIndex(ctx context.Context, reader kv.Reader, built *index.Index) {
 	builder := index.NewBuilder(built, int(min(getCounter(reader, countTable.newKey()), maxPreallocatedCount)))
 	for key, data := range kv.ScanPrefix(reader, entryTable.newKey()) {
+		reader.Fail(ctx.Err())
 		value, isValid := parseEntryValue(reader, key, data)
 		if !isValid || !checkKeySize(reader, key, entryKeySize) {
 			return
@@ -35,6 +38,7 @@ func buildIndex(reader kv.Reader, built *index.Index) {
 		open.Segments = open.Segments[:0]
 	}
 	for key, data := range kv.ScanPrefix(reader, leaseTable.newKey()) {
+		reader.Fail(ctx.Err())
 		row := decodeLeaseRow(reader, &decoded, key, data)
 		if row == nil {
 			return

@@ -23,7 +23,7 @@ const maxSkippedEntryCount = 32
 
 // HasLease implements store.Records.
 func (r *Records) HasLease(lease *record.Lease) bool {
-	if len(lease.Serials) == 0 {
+	if len(lease.Serials) == 0 || !r.indexed.build.isBuilt() {
 		return false
 	}
 	location, _ := r.indexed.index.FindLocation(record.NewProviderKey(lease.Provider), describeLease(lease, lease.ComputeDigest(), index.LocationNone))
@@ -33,8 +33,10 @@ func (r *Records) HasLease(lease *record.Lease) bool {
 // ListDoubtfulClaims implements store.Records.
 func (r *Records) ListDoubtfulClaims(records []record.Record) (claims []record.ClaimID) {
 	for i := range records {
-		claim := &records[i].Entry.Claim
-		lease, _ := r.indexed.index.FindLease(index.Key{Offset: record.GetOffset(records[i].Position), Provider: record.NewProviderKey(claim.Provider), Serial: claim.Serial})
+		claim, lease := &records[i].Entry.Claim, index.NoLease
+		if r.indexed.build.isBuilt() {
+			lease, _ = r.indexed.index.FindLease(index.Key{Offset: record.GetOffset(records[i].Position), Provider: record.NewProviderKey(claim.Provider), Serial: claim.Serial})
+		}
 		if (lease.IsWithdrawal || lease.Location == index.LocationNone) && !records[i].Lease.IsWithdrawal {
 			claims = append(claims, claim.ClaimID)
 		}
@@ -44,7 +46,7 @@ func (r *Records) ListDoubtfulClaims(records []record.Record) (claims []record.C
 
 // PeekIndex implements store.Records.
 func (r *Records) PeekIndex(prefix keyspace.Prefix, buffer []store.IndexEntry) (entries []store.IndexEntry, isComplete bool) {
-	if r.indexed.hasFailedChange.Load() || r.indexed.hasFailedView.Load() {
+	if !r.indexed.build.isBuilt() || r.indexed.hasFailedChange.Load() || r.indexed.hasFailedView.Load() {
 		return nil, false
 	}
 	return r.indexed.index.Peek(record.GetOffset(prefix.First()), record.GetOffset(prefix.Last()), buffer)
@@ -52,15 +54,19 @@ func (r *Records) PeekIndex(prefix keyspace.Prefix, buffer []store.IndexEntry) (
 
 // ScanOffsets implements store.Records.
 func (r *Records) ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error {
-	return r.indexed.View(func(kv.Reader) {
-		r.indexed.index.ScanOffsets(record.GetOffset(prefix.First()), record.GetOffset(prefix.Last()), cutoff, visit)
+	return r.viewWithoutWaiting(func(leases *leaseReader) {
+		if leases.index == nil {
+			leases.scanRowOffsets(prefix, cutoff, visit)
+		} else {
+			leases.index.ScanOffsets(record.GetOffset(prefix.First()), record.GetOffset(prefix.Last()), cutoff, visit)
+		}
 	})
 }
 
 // ScanProviderIndex implements store.Records.
 func (r *Records) ScanProviderIndex(provider identity.PeerID, first, last uint64, visit func(*store.IndexEntry) bool) error {
 	query := index.Query{First: first, Last: last, MinExpiry: math.MinInt64, MaxExpiry: math.MaxInt64, Provider: new(record.NewProviderKey(provider))}
-	return r.indexed.View(func(kv.Reader) {
+	return r.indexed.viewIndex(func(kv.Reader) {
 		r.indexed.index.Scan(query, func(entries []store.IndexEntry) bool {
 			for i := range entries {
 				if !visit(&entries[i]) {
@@ -74,7 +80,7 @@ func (r *Records) ScanProviderIndex(provider identity.PeerID, first, last uint64
 
 // ScanIndex implements store.Records.
 func (r *Records) ScanIndex(keys keyspace.Set, first, last uint64, cutoff int64, visit func([]store.IndexEntry) bool) error {
-	return r.indexed.View(func(reader kv.Reader) {
+	return r.indexed.viewIndex(func(reader kv.Reader) {
 		start, exists := keys.FindNext(record.GetFirstPosition(first))
 		if !exists || cutoff == math.MaxInt64 {
 			return

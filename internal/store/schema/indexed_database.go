@@ -16,7 +16,9 @@ import (
 // stays pending until a later transaction's update number shows whether the database has it.
 type indexedDatabase struct {
 	kv.Database
+	// index belongs to Records.BuildIndex until build has ended.
 	index index.Index
+	build indexBuild
 	cache updateCache
 	// applyMutex lets one goroutine at a time change the index.
 	applyMutex sync.Mutex
@@ -105,7 +107,9 @@ func (d *indexedDatabase) applyChanges(durableNumber uint64) {
 		if change.onCommit != nil {
 			change.onCommit()
 		}
-		d.index.Apply(&change.Change)
+		if d.build.isBuilt() { // earlier updates change no entry or lease
+			d.index.Apply(&change.Change)
+		}
 		d.mutex.Lock()
 		d.pending = slices.Clone(d.pending[1:]) // frees the change
 		d.mutex.Unlock()

@@ -39,10 +39,12 @@ func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageS
 	p.pageBuffer, _ = pageBuffers.Get().(*pageBuffer)
 	defer pageBuffers.Put(p.pageBuffer)
 	first, last := prefix.First(), prefix.Last()
-	return r.view(func(leases *leaseReader) {
-		hasEntries := false
-		leases.index.ScanOffsets(record.GetOffset(first), record.GetOffset(last), -1, func(uint64) bool { hasEntries = true; return false })
-		if !hasEntries {
+	return r.viewWithoutWaiting(func(leases *leaseReader) {
+		mayHaveEntries := leases.index == nil
+		if !mayHaveEntries {
+			leases.index.ScanOffsets(record.GetOffset(first), record.GetOffset(last), -1, func(uint64) bool { mayHaveEntries = true; return false })
+		}
+		if !mayHaveEntries {
 			return
 		}
 		leases.packed = &r.packedLeases

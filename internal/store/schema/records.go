@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,16 @@ var _ store.Records = (*Records)(nil)
 
 // OpenRecords returns the records in database. It reads all entries, leases and the key filter.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
-	r := &Records{quota: quota, indexed: indexedDatabase{Database: database}, packedLeases: digestCache{isPacked: true}}
+	r, err := OpenUnindexedRecords(database, quota)
+	if err != nil {
+		return r, err
+	}
+	return r, r.BuildIndex(context.Background())
+}
+
+// OpenUnindexedRecords is OpenRecords that reads only the key filter. BuildIndex must follow.
+func OpenUnindexedRecords(database kv.Database, quota store.Quota) (*Records, error) {
+	r := &Records{quota: quota, indexed: indexedDatabase{Database: database, build: indexBuild{done: make(chan struct{})}}, packedLeases: digestCache{isPacked: true}}
 	database = &r.indexed
 	if err := r.open(database); err != nil {
 		return r, err
@@ -47,7 +57,6 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	}
 	return r, database.View(func(reader kv.Reader) {
 		r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey())))
-		buildIndex(reader, &r.indexed.index)
 	})
 }
 

@@ -75,6 +75,9 @@ func (t *transaction) writeUsage() (total usage) {
 
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
+	if err := r.indexed.build.wait(); err != nil {
+		return 0, err
+	}
 	t := &transaction{
 		leaseReader: &leaseReader{decoded: &r.decodedLeases, rows: &r.indexed.cache.rows}, usageDifferences: map[account]usage{}, references: referenceChanges{},
 		committed: &r.indexed.index, cache: &r.indexed.cache, change: &memoryChange{}, earliestExpiry: math.MaxInt64,
@@ -101,7 +104,7 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 
 // view runs read on a snapshot.
 func (r *Records) view(read func(*leaseReader)) error {
-	return r.database.View(func(reader kv.Reader) {
+	return r.indexed.viewIndex(func(reader kv.Reader) {
 		read(&leaseReader{Reader: reader, decoded: &r.decodedLeases, rows: &leaseRowSet{}, index: &r.indexed.index})
 	})
 }
