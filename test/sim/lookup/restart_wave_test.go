@@ -17,6 +17,7 @@ import (
 // Three replicas verify their stores and a fourth is down, so only the key filters can prove absence.
 func TestAbsenceBesideVerifyingReplicasReadsEachReplicaOnce(t *testing.T) {
 	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionTimers)
+	setFixedDelays(n, n.GetServers()[10])
 	n.Store(n.OldClient, 50)
 	n.ExpectNotFound(n.NewContents(5), n.OldClient)
 	servers := n.GetServers()
