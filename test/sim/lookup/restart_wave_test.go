@@ -1,6 +1,8 @@
 package lookup_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +29,7 @@ func TestAbsenceBesideVerifyingReplicasReadsEachReplicaOnce(t *testing.T) {
 	n.Run(2 * time.Second)
 	for _, server := range n.GetServers() {
 		simtest.InterceptRequests(append(servers[:0:0], server), func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
-			if query, isQuery := request.(*wire.Query); isQuery && query.Read != nil && caller.ID == n.OldClient.Endpoint.ID {
+			if query, isQuery := request.(*wire.Query); isQuery && query.Read != nil && caller.Address == n.OldClient.Endpoint.Address {
 				readCounts[server.Endpoint.ID]++
 			}
 			return false
@@ -39,10 +41,8 @@ func TestAbsenceBesideVerifyingReplicasReadsEachReplicaOnce(t *testing.T) {
 	for _, content := range n.NewContents(5) {
 		clear(readCounts)
 		n.ExpectOutcome(n.OldClient, content, lookup.NotFound)
-		for id, count := range readCounts {
-			if count > 1 {
-				t.Fatalf("the lookup read server %s %d times, expected once", id, count)
-			}
+		if counts := slices.Sorted(maps.Values(readCounts)); len(counts) < 18 || counts[len(counts)-1] > 1 {
+			t.Fatalf("the lookup read the servers %v times, expected once each of at least 18", counts)
 		}
 	}
 }
