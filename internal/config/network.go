@@ -196,6 +196,9 @@ func (p *Parameters) GetRetention() time.Duration { return p.GetHorizon() * 5 / 
 // It allows for 5% of clock-rate drift.
 func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + p.MembershipLease/20 }
 
+// GetProbeTimeout returns how long a server waits for a late member's answer before a requested spread.
+func (p *Parameters) GetProbeTimeout() time.Duration { return p.RenewInterval / 6 }
+
 // GetQuorums returns the quorum sizes of the network.
 func (p *Parameters) GetQuorums() quorum.Rules {
 	return quorum.Rules{FaultCount: p.FaultCount, HasSmallFilterQuorum: p.StartSmallQuorum}

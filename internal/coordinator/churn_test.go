@@ -60,7 +60,7 @@ type silentServer struct {
 	renewalTime, stopTime time.Duration
 }
 
-// modelSpreadDuration is the time from a request for a spread to its confirmation.
+// modelSpreadDuration is the time from the end of the probes to the confirmation of a spread.
 const modelSpreadDuration = 500 * time.Millisecond
 
 // emptyStoreHost answers the leader's requests for servers without records.
@@ -82,15 +82,15 @@ type spreadCall struct {
 	done func(wire.Message, error)
 }
 
-// confirmSpreads answers the last epoch's requests for the servers that ran for modelSpreadDuration more.
+// confirmSpreads answers the last epoch's requests for the servers that ran until their confirmation.
 func (m *churnModel) confirmSpreads() {
 	hasStopped := map[identity.PeerID]bool{}
 	for _, s := range m.silent {
-		hasStopped[s.id] = s.stopTime < m.leader.scanTime+modelSpreadDuration
+		hasStopped[s.id] = s.stopTime < m.leader.scanTime+m.leader.network.GetProbeTimeout()+modelSpreadDuration
 	}
 	for _, call := range m.spreads {
 		if !hasStopped[call.id] {
-			call.done(&wire.Empty{}, nil)
+			call.done(&wire.SpreadReply{}, nil)
 		}
 	}
 	m.spreads = nil

@@ -37,7 +37,7 @@ func (l *leader) repeatSpreads(membership *roster.Membership, entry *roster.Entr
 			continue
 		}
 		if round == nil || round.hasEnded {
-			round = newSpreadRound(0, 0)
+			round = newSpreadRound(lost, 0, 0)
 			l.spreadRounds[lost] = round
 		}
 		if l.scanTime < round.nextCheckTime {

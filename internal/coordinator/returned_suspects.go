@@ -33,7 +33,7 @@ func (l *leader) requestReturnSpreads(membership *roster.Membership) {
 			}
 			held := l.getLease(server)
 			held.nextSpreadTime, held.unconfirmedCount = l.scanTime+l.getSpreadRetryDelay(held.unconfirmedCount), held.unconfirmedCount+1
-			host.Call(l.host, server.GetEndpoint(), request, timeout, func(_ *wire.Empty, err error) {
+			host.Call(l.host, server.GetEndpoint(), request, timeout, func(_ *wire.SpreadReply, err error) {
 				if err == nil {
 					held.hasSpread, held.unconfirmedCount = true, 0
 				} else if errors.Is(err, host.ErrTimeout) { // the server is busy, and its next spread would be late too

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -18,9 +19,10 @@ const spreadsPerRepairInterval = 8
 
 // spreadRound is the spreads that the leader requests because one member's renewal is late.
 type spreadRound struct {
+	member *roster.Server
 	// renewalTime is that of the member's last renewal before the round.
 	startTime, renewalTime time.Duration
-	// hasEnded means that the member has renewed since.
+	// hasEnded means that the member has renewed since, or has answered a neighbor.
 	hasEnded bool
 	// isRequested and isConfirmed have the other members of its region.
 	isRequested, isConfirmed map[*roster.Server]bool
@@ -30,9 +32,9 @@ type spreadRound struct {
 	nextCheckTime time.Duration
 }
 
-func newSpreadRound(startTime, renewalTime time.Duration) *spreadRound {
+func newSpreadRound(member *roster.Server, startTime, renewalTime time.Duration) *spreadRound {
 	return &spreadRound{
-		startTime: startTime, renewalTime: renewalTime,
+		member: member, startTime: startTime, renewalTime: renewalTime,
 		isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{}, retryCounts: map[*roster.Server]int{},
 	}
 }
@@ -54,19 +56,30 @@ func (l *leader) hasConfirmedSpread(membership *roster.Membership, server, lost 
 
 // updateSpreadRounds ends the rounds of members that have renewed, and deletes those that no decision needs.
 func (l *leader) updateSpreadRounds() {
-	needlessCount := 0
 	maps.DeleteFunc(l.spreadRounds, func(server *roster.Server, round *spreadRound) bool {
 		if !server.IsMember() {
 			return !server.HasExpiry() && l.roster.GetEpoch().Since(server.GetRemovalEpoch()) > roster.GetExpiryWindow(&l.network.Parameters)
 		}
-		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime && !round.hasEnded {
-			if round.hasEnded = true; l.scanTime-round.renewalTime < l.network.GetLeaseBound()+l.network.EpochInterval { // it was never removed
-				needlessCount++
-			}
+		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime {
+			l.endSpreadRound(round)
 		}
 		return round.hasEnded && l.scanTime-round.startTime >= l.network.RepairInterval/spreadsPerRepairInterval
 	})
-	l.updateSpreadPenalty(needlessCount)
+	l.updateSpreadPenalty()
+}
+
+// endSpreadRound voids the confirmations of round, since its member was running after the round began.
+func (l *leader) endSpreadRound(round *spreadRound) {
+	if !round.hasEnded && l.scanTime-round.renewalTime < l.network.GetLeaseBound()+l.network.EpochInterval { // it was never removed
+		l.spreadPenalty.needlessCount++
+	}
+	round.hasEnded = true
+}
+
+// mayServeKeyspace is false for a server that was downgraded to software without the keyspace version. It answers probes, but takes no write there.
+func (l *leader) mayServeKeyspace(server *roster.Server, version keyspace.Version) bool {
+	base := l.leases[l.findServer(serverKey{keyspace.BaseVersion, server.GetEndpoint().ID})]
+	return base == nil || !base.hasRenewed || base.software >= version
 }
 
 // requestSpreads asks the neighbors of the late members, which are in ascending order of position,
@@ -91,10 +104,12 @@ func (l *leader) requestRegionSpreads(membership *roster.Membership, region *ros
 	var rounds []*spreadRound
 	for _, member := range late {
 		if l.spreadRounds[member.server] == nil && member.silence > l.getSpreadSilence() {
-			l.spreadRounds[member.server] = newSpreadRound(l.scanTime, l.scanTime-member.silence)
+			l.spreadRounds[member.server] = newSpreadRound(member.server, l.scanTime, l.scanTime-member.silence)
 		}
 		if round := l.spreadRounds[member.server]; round != nil && !round.hasEnded {
-			rounds = append(rounds, round)
+			if rounds = append(rounds, round); l.mayServeKeyspace(member.server, request.Keyspace) {
+				request.Probed = append(request.Probed, member.server.GetEndpoint())
+			}
 		}
 		request.Excluded = append(request.Excluded, member.server.GetEndpoint().ID)
 	}
@@ -113,7 +128,7 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 		round.isRequested[server] = true
 	}
 	sendTime := l.scanTime
-	host.Call(l.host, server.GetEndpoint(), request, roster.GetExpiryWindow(&l.network.Parameters), func(_ *wire.Empty, err error) {
+	host.Call(l.host, server.GetEndpoint(), request, roster.GetExpiryWindow(&l.network.Parameters), func(reply *wire.SpreadReply, err error) {
 		region := l.roster.GetMembership(request.Keyspace).FindRegion(server.GetPosition())
 		isOutdated := slices.ContainsFunc(region.GetServers(), func(other *roster.Server) bool {
 			round := l.spreadRounds[other]
@@ -124,7 +139,9 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 			held.unconfirmedCount = 0
 		}
 		for _, round := range rounds {
-			if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
+			if err == nil && slices.Contains(reply.Answered, round.member.GetEndpoint().ID) {
+				l.endSpreadRound(round)
+			} else if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
 				l.allowRetry(round, server)
 			} else if err == nil {
 				round.isRequested[server], round.isConfirmed[server] = true, true

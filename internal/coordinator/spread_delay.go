@@ -23,16 +23,17 @@ const (
 type spreadPenalty struct {
 	// duration is as of updateTime. Its first renewal interval has no effect.
 	duration, updateTime time.Duration
+	// needlessCount is the needless rounds that have ended since updateTime.
+	needlessCount int
 }
 
-// updateSpreadPenalty adds needlessCount rounds that have ended since the last call.
-func (l *leader) updateSpreadPenalty(needlessCount int) {
+func (l *leader) updateSpreadPenalty() {
 	p, interval, leaseBound := &l.spreadPenalty, l.network.RenewInterval, l.network.GetLeaseBound()
 	memberCount := l.roster.GetMembership(keyspace.BaseVersion).GetMemberCount()
 	crashCount := l.churn.getRate(&l.network.Parameters) * leaseBound.Hours() * float64(memberCount)
-	change := float64(needlessCount)/(toleratedRoundCount+crashCount) - float64(l.scanTime-p.updateTime)/float64(penaltyLeaseCount*leaseBound)
+	change := float64(p.needlessCount)/(toleratedRoundCount+crashCount) - float64(l.scanTime-p.updateTime)/float64(penaltyLeaseCount*leaseBound)
 	maxDuration := interval + max(l.network.MembershipLease-l.network.EpochInterval-getLateSilence(&l.network.Parameters), 0)
-	p.duration, p.updateTime = min(max(p.duration+time.Duration(change*float64(interval)), 0), maxDuration), l.scanTime
+	*p = spreadPenalty{duration: min(max(p.duration+time.Duration(change*float64(interval)), 0), maxDuration), updateTime: l.scanTime}
 }
 
 // getSpreadSilence returns the silence after which a round starts. It precedes the member's expiry.

@@ -62,6 +62,7 @@ var messageTypes = [...]Message{
 	47: (*Spread)(nil),
 	48: (*Intent)(nil),
 	49: (*IntentReply)(nil),
+	51: (*SpreadReply)(nil),
 	52: (*GetUpdate)(nil),
 	53: (*Update)(nil),
 	54: (*GetServers)(nil),

@@ -3,6 +3,7 @@ package rebalance
 import (
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -41,13 +42,39 @@ func (rb *Rebalancer) Spread(caller identity.PeerID, request *wire.Spread, send 
 		return
 	}
 	rb.spread.isServingRequest = true
-	rb.spreadKeys(rb.Member.GetView(), rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()), request.Excluded, func(isComplete bool) {
-		if rb.spread.isServingRequest = false; isComplete {
-			send(&wire.Empty{})
-		} else {
-			send(wire.NewFailure(wire.FailureRefused, "some keys reached fewer than %d other replicas", quorum.SpareCount))
+	finish := func(reply wire.Message) {
+		rb.spread.isServingRequest = false
+		send(reply)
+	}
+	rb.probeMembers(request.Probed, func(answered []identity.PeerID) {
+		switch reply := (&wire.SpreadReply{Answered: answered}); {
+		case len(answered) > 0 && len(answered) == len(request.Probed):
+			finish(reply)
+		case !rb.Member.CanCopy():
+			finish(wire.NewFailure(wire.FailureBusy, "the server cannot start a spread now"))
+		default:
+			rb.spreadKeys(rb.Member.GetView(), rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()), request.Excluded, func(isComplete bool) {
+				if isComplete {
+					finish(reply)
+				} else {
+					finish(wire.NewFailure(wire.FailureRefused, "some keys reached fewer than %d other replicas", quorum.SpareCount))
+				}
+			})
 		}
 	})
+}
+
+// probeMembers pings members, and reports those that answer. A late renewal alone does not show that a member takes no more writes.
+func (rb *Rebalancer) probeMembers(members []identity.Endpoint, done func(answered []identity.PeerID)) {
+	var answered []identity.PeerID
+	host.ForEach(len(members), len(members), func(index int, finish func()) {
+		host.Call(rb.Router, members[index], &wire.Ping{}, rb.Router.Network.GetProbeTimeout(), func(_ *wire.Empty, err error) {
+			if err == nil {
+				answered = append(answered, members[index].ID)
+			}
+			finish()
+		})
+	}, func() { done(answered) })
 }
 
 // spreadKeys pushes the keys in the region of v, and then those of each other region.

@@ -196,7 +196,7 @@ func TestRecordFromBeforeAStaggeredSplitIsNeverMissing(t *testing.T) {
 func TestOnlyACoordinatorCanRequestASpread(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 0)
 	err := simulation.Await(n.Cluster, func(done func(error)) {
-		host.Call(n.OldClient.Peer.Router, n.GetServers()[0].Endpoint, &wire.Spread{Keyspace: simtest.OldVersion}, time.Second, func(_ *wire.Empty, err error) { done(err) })
+		host.Call(n.OldClient.Peer.Router, n.GetServers()[0].Endpoint, &wire.Spread{Keyspace: simtest.OldVersion}, time.Second, func(_ *wire.SpreadReply, err error) { done(err) })
 	})
 	if failure, isFailure := errors.AsType[*wire.Failure](err); !isFailure || failure.Reason != wire.FailureForbidden {
 		t.Errorf("a client's request ended with %v, expected FailureForbidden", err)
