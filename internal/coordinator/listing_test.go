@@ -17,7 +17,7 @@ const allStates = 1<<wire.ServerStateCount - 1
 type spreadConfirmer struct{}
 
 func (spreadConfirmer) HandleRequest(_ host.Caller, _ wire.Message, reply func(wire.Message)) {
-	reply(&wire.Empty{})
+	reply(&wire.SpreadReply{})
 }
 
 func (c *cluster) listServers(request wire.GetServers) *wire.Servers {
