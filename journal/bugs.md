@@ -320,5 +320,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [314](bug-314-copied-deadline-without-a-limit.md) | a copied record could bring a deadline of any length | fixed |
 | [315](bug-315-colluders-win-a-disputed-check.md) | colluding bridges could win a disputed check of their conversions | fixed |
 | [316](bug-316-prefetch-sends-a-v1-prefix.md) | a prefetch sent v1 the prefix of stored content | fixed |
-| [317](bug-317-late-renewal-prevents-a-hold.md) | one late renewal keeps three simultaneous crashes from causing a hold | open |
+| [317](bug-317-late-renewal-prevents-a-hold.md) | one late renewal keeps three simultaneous crashes from causing a hold | fixed |
 | [318](bug-318-silent-sources-use-all-retries.md) | retries of removed sources kept a lookup from seeing a closed gap | fixed |
