@@ -9,6 +9,13 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
+const (
+	// minWideScanCount is about twice the servers that a region has within the horizon.
+	minWideScanCount = 1024
+	// maxWideViewCount limits Membership.wideViews to about 2 MB.
+	maxWideViewCount = 4096
+)
+
 // span is the epochs in which one view was in force.
 type span struct {
 	first view.Epoch
@@ -58,18 +65,40 @@ func (m *Membership) findSpan(position keyspace.Position, epoch view.Epoch) (key
 
 func (m *Membership) buildView(prefix keyspace.Prefix, s span) *view.View {
 	v := &view.View{ID: view.ID{Keyspace: m.version, Prefix: prefix, Epoch: s.first}, PreviousEpoch: s.previous}
-	for server := range m.byPosition.scan(prefix) {
+	for _, server := range m.listViewServers(v.ID, s.end != 0) {
 		if past := server.getStatusAt(s.first); past.isMember {
 			v.Members = append(v.Members, view.NewMember(identity.Endpoint{ID: server.endpoint.ID, Address: past.address}, past.incarnation))
-		} else if past.isSuspect {
+		} else {
 			v.Suspects = append(v.Suspects, server.endpoint.ID)
 		}
 	}
 	return v
 }
 
+// listViewServers returns the members and suspects of a view.
+func (m *Membership) listViewServers(id view.ID, hasEnded bool) []*Server {
+	servers, isCached := m.wideViews[id]
+	if isCached {
+		return servers
+	}
+	scannedCount := 0
+	for server := range m.byPosition.scan(id.Prefix) {
+		if scannedCount++; server.getStatusAt(id.Epoch) != (status{}) {
+			servers = append(servers, server)
+		}
+	}
+	if hasEnded && scannedCount >= minWideScanCount {
+		if m.wideViews == nil || len(m.wideViews) >= maxWideViewCount {
+			m.wideViews = map[view.ID][]*Server{}
+		}
+		m.wideViews[id] = servers
+	}
+	return servers
+}
+
 // prune forgets the views and statuses that ended at or before floor.
 func (m *Membership) prune(floor view.Epoch) {
+	m.wideViews = nil
 	for prefix, spans := range m.spans {
 		m.spans[prefix] = slices.DeleteFunc(spans, func(s span) bool { return s.end != 0 && s.end <= floor })
 		if len(m.spans[prefix]) == 0 {

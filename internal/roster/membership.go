@@ -21,6 +21,9 @@ type Membership struct {
 	root *Region
 	// spans lists the views that each prefix has had, oldest first.
 	spans map[keyspace.Prefix][]span
+	// wideViews caches the servers of past views from before the keyspace grew. All
+	// joiners of that time ask for the same few, and each would scan all the others.
+	wideViews map[view.ID][]*Server
 
 	// expired is the servers with an expiryEpoch.
 	expired map[*Server]struct{}
