@@ -17,6 +17,9 @@ import (
 	"github.com/wayfern/wayfern/lab/world"
 )
 
+// simulatedPeerSize is about the heap of a simulated server, with its garbage.
+const simulatedPeerSize = 1 << 20
+
 type runFlags struct {
 	isJSON, isSimulated, hasTimeline bool
 	isControl, recordsProgress       bool
@@ -136,6 +139,7 @@ func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
 	options.NewWorld = func(worldConfig world.Config) (world.World, error) {
 		if flags.isSimulated {
 			setGCPercent(200)
+			simulation.AdviseHugePages(worldConfig.PeerCount * simulatedPeerSize)
 			return simulation.NewWorld(worldConfig, logger), nil
 		}
 		return fleet.NewWorld(worldConfig, flags.fleet)

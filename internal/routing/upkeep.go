@@ -134,7 +134,9 @@ func (r *Router) sendProbe(endpoint identity.Endpoint) {
 		query.NeedsContacts, query.Prefix = true, keyspace.NewPrefix(e.position, maxSuggestedPrefixLength)
 	}
 	r.SendQuery(endpoint, query, func(reply *Reply, _ error) {
-		delete(r.probing, endpoint)
+		if delete(r.probing, endpoint); len(r.probing) == 0 {
+			r.probing = map[identity.Endpoint]bool{} // a map keeps the memory of its largest size
+		}
 		if e := r.findEntry(endpoint); reply == nil && e != nil && e.failureCount == 1 {
 			r.probe(endpoint)
 		}

@@ -11,18 +11,6 @@ type RetransmissionModel[Server comparable] struct {
 	sessions map[Server]rttEstimator
 }
 
-// StartCall reports whether a new call is the first contact with server.
-func (m *RetransmissionModel[Server]) StartCall(server Server) (isFirstContact bool) {
-	if _, isKnown := m.sessions[server]; isKnown {
-		return false
-	}
-	if m.sessions == nil {
-		m.sessions = map[Server]rttEstimator{}
-	}
-	m.sessions[server] = rttEstimator{}
-	return true
-}
-
 // GetTimeout returns the retransmission timeout after timeoutCount consecutive timeouts.
 func (m *RetransmissionModel[Server]) GetTimeout(server Server, options *CallOptions, timeoutCount int) time.Duration {
 	rtt := m.sessions[server]
@@ -45,5 +33,8 @@ func (m *RetransmissionModel[Server]) AddSample(server Server, options *CallOpti
 	rtt := m.sessions[server]
 	m.lateness.addSample(sample, rtt.getTimeout(options, 0))
 	rtt.addSample(sample)
+	if m.sessions == nil {
+		m.sessions = map[Server]rttEstimator{}
+	}
 	m.sessions[server] = rtt
 }

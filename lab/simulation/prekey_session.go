@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
 )
 
@@ -17,37 +16,44 @@ const (
 
 // prekeySessions is a caller's state for them. The zero value is ready.
 type prekeySessions struct {
-	latest   map[identity.Endpoint]*session
+	latest   map[sessionKey]*session
 	contacts transport.ContactCounter
 	// ephemeralExpiry and erasureTime are true times.
 	ephemeralExpiry, erasureTime time.Duration
 }
 
-func (s *session) isPrekeySession() bool { return s.server == nil && s.prekey.Expiry != 0 }
+func (s *session) isPrekeySession() bool { return s.server == nil && s.prekey != nil }
+
+func (p *prekeySessions) eraseExpired(now time.Duration) {
+	if now < p.erasureTime {
+		return
+	}
+	p.erasureTime = now + transport.PrekeySessionLifetime
+	if maps.DeleteFunc(p.latest, func(_ sessionKey, s *session) bool { return now >= s.expiry }); len(p.latest) == 0 {
+		p.latest = nil // a map keeps the memory of its largest size
+	}
+}
 
 // selectPrekeySession returns nil if c has no use for one.
 func (c *call) selectPrekeySession() *session {
 	h, p := c.caller, &c.caller.prekeySessions
 	now := h.getTrueTime()
-	if s := h.sessions[c.to]; !c.options.CanUsePrekey(len(c.request)) || s != nil && s.server != nil && now < s.expiry {
+	p.eraseExpired(now)
+	if s := h.sessions[c.sessionKey]; !c.options.CanUsePrekey(len(c.request)) || s != nil && s.server != nil && now < s.expiry {
 		return nil
 	}
-	if s := p.latest[c.to]; s != nil && s.isPrekeySession() && now+c.options.Timeout <= s.expiry {
+	if s := p.latest[c.sessionKey]; s != nil && s.isPrekeySession() && now+c.options.Timeout <= s.expiry {
 		return s
 	}
 	if p.latest == nil {
-		p.latest = map[identity.Endpoint]*session{}
-	}
-	if now >= p.erasureTime {
-		maps.DeleteFunc(p.latest, func(_ identity.Endpoint, s *session) bool { return now >= s.expiry })
-		p.erasureTime = now + transport.PrekeySessionLifetime
+		p.latest = map[sessionKey]*session{}
 	}
 	if h.charge(prekeyCheckTime + keyAgreementTime); now >= p.ephemeralExpiry {
 		h.charge(initiationTime - keyAgreementTime)
 		p.ephemeralExpiry = now + transport.EphemeralKeyLifetime
 	}
-	p.latest[c.to] = &session{prekey: c.options.Prekey, expiry: now + transport.PrekeySessionLifetime}
-	return p.latest[c.to]
+	p.latest[c.sessionKey] = &session{prekey: new(c.options.Prekey), expiry: now + transport.PrekeySessionLifetime}
+	return p.latest[c.sessionKey]
 }
 
 // buildMessage pads a request without a token, so that it pays for the expected reply.
@@ -61,7 +67,7 @@ func (c *call) buildMessage() []byte {
 // handlePrekeyRequest runs on the server's shard.
 func (h *linkedHost) handlePrekeyRequest(f *flight) {
 	if f.session.opener != h {
-		if !h.HasPrekey(f.session.prekey) {
+		if !h.HasPrekey(*f.session.prekey) {
 			h.handleInitiation(f)
 			return
 		}
@@ -84,7 +90,7 @@ func (c *call) recordPrekeyReply() {
 
 // startHandshake starts one for which no call waits, unless there is a session with the server of c.
 func (c *call) startHandshake() {
-	if pending := c.caller.selectSession(c.to); pending.server == nil {
+	if pending := c.caller.selectSession(c.sessionKey); pending.server == nil {
 		c.sendInitiation(pending)
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -15,20 +16,29 @@ const (
 	resetPacketSize     = 27
 )
 
+// sessionKey is a hash of an endpoint, in an eighth of its memory.
+type sessionKey uint64
+
+var sessionKeySeed = maphash.MakeSeed()
+
+func newSessionKey(endpoint identity.Endpoint) sessionKey {
+	return sessionKey(maphash.Comparable(sessionKeySeed, endpoint))
+}
+
 // session is a caller's state for one endpoint. Only the caller's shard uses it, apart from acceptor and opener.
 type session struct {
 	// server is the run that has the keys. It is nil until the handshake has ended.
 	server *linkedHost
 	// expiry is a true time, after which new calls start another session.
 	expiry time.Duration
+
+	// prekey is not nil in a prekey session, which runs its waiting calls until the server
+	// answers one with an acceptance. It has a token once the server has responded.
+	prekey     *identity.Prekey
+	replyCount int
+	hasToken   bool
 	// isProven means that the server has answered an authenticated call.
 	isProven bool
-
-	// prekey is not zero in a prekey session, which runs its waiting calls until the server
-	// answers one with an acceptance. It has a token once the server has responded.
-	prekey     identity.Prekey
-	hasToken   bool
-	replyCount int
 
 	// waitingCalls share the initiations, of which the latest was sent at sendTime.
 	waitingCalls []*call
@@ -44,7 +54,7 @@ type session struct {
 func (c *call) joinSession() {
 	s := c.selectPrekeySession()
 	if s == nil {
-		s = c.caller.selectSession(c.to)
+		s = c.caller.selectSession(c.sessionKey)
 	}
 	if s.server == nil {
 		s.waitingCalls = append(slices.DeleteFunc(s.waitingCalls, func(waiting *call) bool { return waiting.done == nil }), c)
@@ -56,7 +66,7 @@ func (c *call) joinSession() {
 }
 
 // selectSession returns the current session with to, which may lack its handshake.
-func (h *linkedHost) selectSession(to identity.Endpoint) *session {
+func (h *linkedHost) selectSession(to sessionKey) *session {
 	s := h.sessions[to]
 	if s == nil || h.getTrueTime() >= s.expiry {
 		s = &session{expiry: h.getTrueTime() + sessionLifetime}
@@ -103,7 +113,7 @@ func (h *linkedHost) handleAcceptance(f *flight) {
 	}
 	if h.charge(keyAgreementTime); s.isPrekeySession() {
 		h.charge(keyAgreementTime)
-		h.sessions[f.to] = s
+		h.sessions[f.sessionKey] = s
 	}
 	now := h.getTrueTime()
 	if s.sendCount == 1 { // otherwise the sample is ambiguous

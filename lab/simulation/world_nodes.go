@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/lab/faulty"
@@ -52,7 +51,7 @@ func (w *World) assignMachine(n *worldNode, index int) {
 
 func (w *World) addHost(n *worldNode) {
 	n.Host, n.startTime = n.shard.AddHost(n.Endpoint), n.shard.Elapsed()
-	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sessions: map[identity.Endpoint]*session{}, sendTimes: map[world.NodeID]time.Duration{}}
+	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sessions: map[sessionKey]*session{}, sendTimes: map[world.NodeID]time.Duration{}}
 	if n.machine != nil {
 		n.linked.process = newProcess(n.linked)
 	}
@@ -117,8 +116,10 @@ func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
 }
 
 func (w *World) crash(n *worldNode) {
-	if n.Crash(); n.linked != nil && n.linked.process != nil {
-		n.linked.process.closeSockets()
+	if n.Crash(); n.linked != nil {
+		if n.linked.releaseState(); n.linked.process != nil {
+			n.linked.process.closeSockets()
+		}
 	}
 	n.linked = nil
 	n.stopClockSteps()

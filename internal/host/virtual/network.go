@@ -18,6 +18,12 @@ import (
 // startTime is the wall clock of a new network.
 var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// Removals of obsolete events are far enough apart to cost a fraction of a step for each event.
+const (
+	removalIntervalFactor = 4
+	minRemovalInterval    = 1024
+)
+
 // Network owns the clock and the events of its hosts. Its hooks may be replaced
 // at any time.
 type Network struct {
@@ -39,6 +45,8 @@ type Network struct {
 	sequence uint64
 	queue    eventQueue
 	hosts    map[netip.AddrPort]*Host
+	// removalSequence is the sequence at which the queue next drops its obsolete events.
+	removalSequence uint64
 }
 
 // NewNetwork returns a network without hosts.
@@ -103,7 +111,7 @@ func (n *Network) runNextEvent(deadline time.Duration) bool {
 	for len(n.queue) > 0 && n.queue[0].deadline <= deadline {
 		next := n.queue.pop()
 		switch owner := next.event.owner; {
-		case next.event.callback == nil || owner != nil && owner.isCrashed:
+		case next.event.isObsolete():
 		case owner != nil && owner.isPaused:
 			owner.backlog = append(owner.backlog, next)
 		default:
@@ -122,7 +130,10 @@ func (n *Network) schedule(owner *Host, delay time.Duration, callback func()) *e
 }
 
 func (n *Network) enqueue(e *event, delay time.Duration) {
-	n.sequence++
+	if n.sequence++; n.sequence >= n.removalSequence {
+		n.queue.removeObsolete()
+		n.removalSequence = n.sequence + removalIntervalFactor*uint64(len(n.queue)) + minRemovalInterval
+	}
 	n.queue.push(slot{deadline: n.elapsed + max(delay, 0), sequence: n.sequence, event: e})
 }
 

@@ -1,6 +1,9 @@
 package virtual
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // event is a scheduled callback.
 type event struct {
@@ -11,6 +14,8 @@ type event struct {
 }
 
 func (e *event) cancel() { e.callback = nil }
+
+func (e *event) isObsolete() bool { return e.callback == nil || e.owner != nil && e.owner.isCrashed }
 
 // slot keeps the sort key beside the pointer, so that comparisons stay in the
 // heap's own memory.
@@ -24,7 +29,7 @@ func (s *slot) isBefore(other *slot) bool {
 	return s.deadline < other.deadline || s.deadline == other.deadline && s.sequence < other.sequence
 }
 
-// eventQueue is a binary min-heap. A cancelled event stays until its deadline.
+// eventQueue is a binary min-heap. A cancelled event stays until its deadline or removeObsolete.
 type eventQueue []slot
 
 func (q *eventQueue) push(added slot) {
@@ -35,6 +40,15 @@ func (q *eventQueue) push(added slot) {
 		index = (index - 1) / 2
 	}
 	slots[index] = added
+}
+
+// removeObsolete frees the timers of crashed hosts, whose callbacks keep all their state alive.
+func (q *eventQueue) removeObsolete() {
+	kept := slices.DeleteFunc(*q, func(s slot) bool { return s.event.isObsolete() })
+	*q = kept[:0]
+	for _, s := range kept {
+		q.push(s) // writes no slot after that of s
+	}
 }
 
 func (q *eventQueue) pop() slot {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package simulation
+
+// AdviseHugePages does nothing on this system.
+func AdviseHugePages(int) {}
