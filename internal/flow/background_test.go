@@ -68,3 +68,17 @@ func TestOldestWriterIsAdmittedAfterOnePause(t *testing.T) {
 		now += older
 	}
 }
+
+func TestBlockingWriterIsAdmittedWithoutAPause(t *testing.T) {
+	r := Reservations[string]{Budget: &BackgroundBudget{}}
+	r.Budget.BeginWork(0) // a copy that never ends
+	addReadDelays(r.Budget, time.Second, 0)
+	now := time.Second
+	if older, blocking := r.Reserve("older", 1, 100, now, now), r.ReserveBlocking("blocking", 1, 100, 0, now); older == 0 || blocking != 0 {
+		t.Errorf("the retry delays are %v for the older writer and %v for the blocking one, expected a grant only for the latter", older, blocking)
+	}
+	r.BeginWrite("blocking", int(2*targetBacklog/initialLoadTime), 0, now)
+	if r.ReserveBlocking("second", 1, 100, 0, now) == 0 {
+		t.Error("a server with a full backlog admitted a blocking writer")
+	}
+}

@@ -20,6 +20,8 @@ const (
 	maxGrantLoad = 256
 	// maxListLength bounds the waiters and the grants. Younger callers wait without an entry.
 	maxListLength = 1024
+	// blockingAge is added to the age of a write that blocks a quorum, which ranks it before all others.
+	blockingAge = time.Hour
 )
 
 // Pressure tells an admitted writer how to go on.
@@ -64,6 +66,16 @@ type reservation[Writer comparable] struct {
 // Reserve returns 0 if writer may begin to send load, in any number of writes. Otherwise it
 // should ask again, with the same id, after the returned time. Its operation began age before now.
 func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, now time.Duration) (retryDelay time.Duration) {
+	return r.reserve(writer, id, load, age, now, r.getPause(now))
+}
+
+// ReserveBlocking is Reserve for a write without which no quorum can form. It goes first, and does not wait
+// for the budget: nearly every bulk call needs some slow server, so those servers' pauses would pace them all.
+func (r *Reservations[Writer]) ReserveBlocking(writer Writer, id uint64, load int, age, now time.Duration) (retryDelay time.Duration) {
+	return r.reserve(writer, id, load, age+blockingAge, now, 0)
+}
+
+func (r *Reservations[Writer]) reserve(writer Writer, id uint64, load int, age, now, pause time.Duration) (retryDelay time.Duration) {
 	isRequest := func(w reservation[Writer]) bool { return w.writer == writer && w.id == id }
 	hasWaited := slices.ContainsFunc(r.waiters, isRequest)
 	r.waiters = slices.DeleteFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline < now || isRequest(w) })
@@ -75,7 +87,7 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 	// Older waiters may never return, so they keep only the upper half of the room.
 	backlog, olderWork := r.getBacklog(now), r.backlog.estimateDuration(olderLoad)
 	if rank > 0 || !hasWaited { // the oldest writer pauses once, as a copy does, so that copies cannot starve it
-		backlog += r.getPause(now)
+		backlog += pause
 	}
 	if backlog+min(olderWork, targetBacklog) < 2*targetBacklog {
 		r.addGrant(reservation[Writer]{writer: writer, load: min(load, maxGrantLoad), deadline: now + GrantLifetime})

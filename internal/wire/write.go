@@ -49,6 +49,8 @@ type Reserve struct {
 	EntryCount uint16
 	// AgeMilliseconds is the time since the caller began its write. The oldest goes first.
 	AgeMilliseconds uint32
+	// IsBlocking means that a quorum waits for little else than this server.
+	IsBlocking bool
 }
 
 // Code implements codec.Value.
@@ -57,6 +59,7 @@ func (m *Reserve) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ID)
 	codec.Uint(c, &m.EntryCount)
 	codec.Uint(c, &m.AgeMilliseconds)
+	c.Flags(&m.IsBlocking)
 }
 
 // ReserveReply answers a Reserve.

@@ -168,14 +168,20 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 	r.recordCount = len(r.indexes)
 }
 
+// isBlocking reports whether a cell of the transfer lacks its quorum although half of the region has finished.
+// In the attempt's first moments, that may only mean that the other servers are more distant.
+func (t *transfer) isBlocking() bool {
+	a := t.attempt
+	return a.isHalfFinished() && a.router.Uptime()-a.startTime >= blockingCheckInterval &&
+		slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed })
+}
+
 // send runs done unless the transfer fails. With canSplit, a refusal for full keys
 // is followed by a request without them.
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
 	r.getUnadmittedCount, r.onGrant = func() int { return t.getUnadmittedCount(r) }, t.applyGrant
-	r.isBlocking = func() bool {
-		return a.isHalfFinished() && slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed })
-	}
+	r.isBlocking = t.isBlocking
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()

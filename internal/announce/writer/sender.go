@@ -21,8 +21,6 @@ const (
 	overdueMargin = 100 * time.Millisecond
 	// blockingCheckInterval is how often a request that waits for a busy server checks whether it holds up a quorum.
 	blockingCheckInterval = time.Second
-	// blockingAge is added to the age of such a request, which ranks it before all others.
-	blockingAge = time.Hour
 )
 
 var (
@@ -71,7 +69,7 @@ type outboundRequest struct {
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
-	// isBlocking, if not nil, reports whether a quorum waits for little else than the request.
+	// isBlocking, if not nil, reports whether a quorum has waited for little else than the request.
 	isBlocking func() bool
 	// onGrant runs when the server has admitted the entries of getUnadmittedCount.
 	onGrant func()
@@ -80,8 +78,8 @@ type outboundRequest struct {
 
 	reservationID uint64
 	busyCount     int
-	// extraAge is 0 or blockingAge.
-	extraAge time.Duration
+	// wasBlocking means that the latest attempt was sent as one that blocks a quorum.
+	wasBlocking bool
 }
 
 func (r *outboundRequest) getFinalSize() int {
@@ -118,7 +116,11 @@ func (s *sender) send(r *outboundRequest) {
 // reserve sends r once its server has admitted entryCount entries.
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
-	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime + r.extraAge).Milliseconds())}
+	r.wasBlocking = r.isBlocking()
+	request := wire.Reserve{
+		ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)),
+		AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds()), IsBlocking: r.wasBlocking,
+	}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
 		switch s.unsentCount--; {
@@ -257,13 +259,13 @@ func (s *sender) retryLater(r *outboundRequest, delay time.Duration, busyErr err
 // server are needed by none and leave before their turn, so the time that it has named is far too long for the others.
 func (s *sender) waitUnlessBlocking(r *outboundRequest, endTime time.Duration, done func()) {
 	delay := endTime - s.router.Uptime()
-	if r.isBlocking == nil || r.extraAge > 0 || delay <= blockingCheckInterval {
+	if r.isBlocking == nil || r.wasBlocking || delay <= blockingCheckInterval {
 		s.router.AfterFunc(delay, done)
 		return
 	}
 	s.router.AfterFunc(blockingCheckInterval, func() {
 		if s.isStopped || r.isBlocking() {
-			r.extraAge = blockingAge
+			r.wasBlocking = true
 			done()
 		} else {
 			s.waitUnlessBlocking(r, endTime, done)

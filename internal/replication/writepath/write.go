@@ -54,7 +54,11 @@ func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.
 	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.Version, nil, &request.Context), HoldMilliseconds: uint32(caller.QueueDelay.Milliseconds())}
 	if request.EntryCount > 0 {
 		load, age := requestLoad+int(request.EntryCount), time.Duration(request.AgeMilliseconds)*time.Millisecond
-		reply.RetryMilliseconds = uint16(h.Reservations.Reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
+		reserve := h.Reservations.Reserve
+		if request.IsBlocking {
+			reserve = h.Reservations.ReserveBlocking
+		}
+		reply.RetryMilliseconds = uint16(reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
 	}
 	return reply
 }

@@ -119,9 +119,9 @@ func TestBulkIntentAsksNoSparesWhileDistantReplicasAnswer(t *testing.T) {
 	}
 }
 
-// The busy servers have a queue of 30 s, of writes that began 10 s before the provider's.
+// The busy servers have a queue of 30 s.
 func TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue(t *testing.T) {
-	const queueAge, queueDuration, maxDuration = 10 * time.Second, 30 * time.Second, 3 * time.Second
+	const queueDuration, maxDuration = 30 * time.Second, 3 * time.Second
 	for busyCount, expectedGrantCount := range map[int]int{5: 0, 6: 6} {
 		t.Run(fmt.Sprint(busyCount, " busy servers"), func(t *testing.T) {
 			n, grantCount := newIntentNetwork(t), 0
@@ -130,7 +130,7 @@ func TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue(t *testing.T) {
 				case *wire.Intent:
 					request.NeedsGrant = false
 				case *wire.Reserve:
-					if request.EntryCount > 0 && time.Duration(request.AgeMilliseconds)*time.Millisecond < queueAge {
+					if request.EntryCount > 0 && !request.IsBlocking {
 						send(&wire.ReserveReply{Context: wire.Context{Keyspace: simtest.OldVersion}, RetryMilliseconds: uint16(queueDuration.Milliseconds())})
 						return true
 					}
