@@ -7,9 +7,13 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
-// minBestEffortWaitFactor is the hedge delays that an announce waits for a
-// keyspace that is not required, which may need a walk first.
-const minBestEffortWaitFactor = 5
+const (
+	// minBestEffortWaitFactor is the hedge delays that an announce waits for a
+	// keyspace that is not required, which may need a walk first.
+	minBestEffortWaitFactor = 5
+	// maxBestEffortWait keeps that keyspace's busy servers from doubling a long call. Its write goes on.
+	maxBestEffortWait = 10 * time.Second
+)
 
 // announcement runs a write in every keyspace that the policy names. The result
 // counts only writes that began under the newest policy, because the holders of
@@ -54,7 +58,7 @@ func (a *announcement) advance(hasWaited bool) {
 		p.noteUnannouncedKeyspaces()
 		a.done()
 	default:
-		a.timer.Schedule(max(minBestEffortWaitFactor*p.Router.GetHedgeDelay(), p.Router.Uptime()-a.startTime))
+		a.timer.Schedule(max(minBestEffortWaitFactor*p.Router.GetHedgeDelay(), min(p.Router.Uptime()-a.startTime, maxBestEffortWait)))
 	}
 	if a.isDone && a.finished == a.started && a.release != nil {
 		a.release()

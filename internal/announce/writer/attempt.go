@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce/confirm"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -18,6 +19,9 @@ import (
 const (
 	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.
 	maxStragglerFactor = 3
+	// maxBusyStragglerWait bounds the time after its quorum if some server has been busy. That server's time is better
+	// spent on writes that lack a quorum. The wait outlasts one pause of its budget.
+	maxBusyStragglerWait = flow.MaxPause + time.Second
 	// minAttemptDuration lets all replicas on a fast network count as holders.
 	minAttemptDuration = 50 * time.Millisecond
 )
@@ -55,13 +59,14 @@ type regionAttempt struct {
 	// attempt or earlier ones. They are not asked again.
 	settled map[identity.PeerID]bool
 	done    func()
-	// onHalfFinished runs after each receipt from the one with which half of the servers have acknowledged.
-	onHalfFinished    func()
-	acknowledgedCount int
+	// onHalfFinished runs after each receipt from the one with which half of the servers have stored their records.
+	onHalfFinished func()
+	finishedCount  int
 
 	// refusalCounts has the servers that count for a record's cell but refused the record.
 	refusalCounts map[int]int
-	// shares has the cells of each server.
+	// cells is nil without a view. shares has the cells of each server.
+	cells                                   []*cell
 	shares                                  [][]*cell
 	unconfirmedCount                        int
 	serverCount, startedCount, runningCount int
@@ -78,6 +83,8 @@ type regionAttempt struct {
 	maxStoredCount int
 	// isLong means that the records for some server have waited for its reply to earlier ones.
 	isLong bool
+	// hasMetBusyServer means that a Store has had to wait for its server's admission.
+	hasMetBusyServer bool
 	// hasTransferTimedOut means that the write's transferDeadline has ended the attempt.
 	hasTransferTimedOut bool
 	cancelTransferTimer func()
@@ -112,7 +119,7 @@ func (a *regionAttempt) divide(serverCount int) {
 			c.partialDigest.Add(r.Position, r.Entry.Claim.Serial)
 		}
 	}
-	if a.unconfirmedCount = len(cells); a.leases != nil {
+	if a.cells, a.unconfirmedCount = cells, len(cells); a.leases != nil {
 		a.addFinishedRecords(finder, cells)
 	}
 }
@@ -240,10 +247,10 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 	})
 }
 
-// stopIfSuperseded lets a long attempt finish, or frequent view changes would keep
+// stopIfSuperseded lets a long attempt store a quorum of copies, or frequent view changes would keep
 // it at its first records. The next one then needs only digests.
 func (a *regionAttempt) stopIfSuperseded() {
-	if !a.isStopped && !a.isLong && a.unconfirmedCount > 0 && a.isSuperseded() {
+	if !a.isStopped && a.unconfirmedCount > 0 && a.isSuperseded() && (!a.isLong || a.view != nil && !slices.ContainsFunc(a.cells, a.needsHolders)) {
 		a.isStopped = true
 		a.timer.Schedule(0)
 	}
@@ -277,12 +284,17 @@ func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
 	}
 }
 
-func (a *regionAttempt) isHalfFinished() bool { return 2*a.acknowledgedCount >= a.serverCount }
+// needsHolders reports whether further replies can help c to its quorum. Under a superseded view
+// servers store records without acknowledging them, and the next attempt confirms those by digests.
+func (a *regionAttempt) needsHolders(c *cell) bool {
+	return !c.isConfirmed && (c.tally.HolderCount < a.getRule().GetWriteQuorum() || !a.isSuperseded())
+}
 
 func (a *regionAttempt) finishServer() {
 	if a.runningCount--; a.runningCount == 0 {
 		a.finish()
 	} else {
+		a.stopIfSuperseded()
 		a.scheduleEnd()
 	}
 }
@@ -301,8 +313,12 @@ func (a *regionAttempt) scheduleEnd() {
 		// progress. Repair brings the slowest the rest.
 		a.quorumDuration = cmp.Or(a.quorumDuration, elapsed)
 		idleTimeout := max(overdueMargin+2*a.router.GetHedgeDelay(), a.quorumDuration/2)
+		delay := idleTimeout + min(maxStragglerFactor*a.quorumDuration-elapsed, 0)
+		if a.hasMetBusyServer {
+			delay = min(delay, a.quorumDuration+maxBusyStragglerWait-elapsed)
+		}
 		a.timer.Stop()
-		a.timer.Schedule(max(idleTimeout+min(maxStragglerFactor*a.quorumDuration-elapsed, 0), 0))
+		a.timer.Schedule(max(delay, 0))
 	default:
 		// Their only request has been sent.
 		a.timer.Schedule(max(minAttemptDuration-elapsed, 0))

@@ -168,12 +168,14 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 	r.recordCount = len(r.indexes)
 }
 
-// isBlocking reports whether a cell of the transfer lacks its quorum although half of the region has finished.
-// In the attempt's first moments, that may only mean that the other servers are more distant.
+// isBlocking reports whether a cell of the transfer lacks a required quorum although half of its replicas have
+// finished. In the attempt's first moments, that may only mean that the others are more distant.
 func (t *transfer) isBlocking() bool {
 	a := t.attempt
-	return a.isHalfFinished() && a.router.Uptime()-a.startTime >= blockingCheckInterval &&
-		slices.ContainsFunc(t.cells, func(c *cell) bool { return !c.isConfirmed })
+	if a.view == nil || a.router.Uptime()-a.startTime < blockingCheckInterval || !a.router.Directory.GetPolicy().Required.Contains(a.keyspace) {
+		return false
+	}
+	return slices.ContainsFunc(t.cells, func(c *cell) bool { return a.needsHolders(c) && 2*c.tally.HolderCount >= a.view.GetReplicaCount() })
 }
 
 // send runs done unless the transfer fails. With canSplit, a refusal for full keys
@@ -184,6 +186,7 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	r.isBlocking = t.isBlocking
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
+		a.hasMetBusyServer = true
 		a.scheduleEnd()
 	}
 	r.newMessage = func(context wire.Context) wire.Message {
@@ -231,8 +234,8 @@ func (t *transfer) finish() {
 	} else {
 		a.addReceipt(t.cells, wire.Receipt{})
 	}
-	if a.finishServer(); e.received != nil && e.receipt.IsAcknowledged && a.canPush {
-		if a.acknowledgedCount++; a.isHalfFinished() {
+	if a.finishServer(); e.received != nil && (e.receipt.IsAcknowledged || a.isLong && a.isSuperseded()) && a.canPush {
+		if a.finishedCount++; 2*a.finishedCount >= a.serverCount {
 			a.onHalfFinished()
 		}
 	}
