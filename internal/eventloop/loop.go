@@ -157,6 +157,9 @@ func (l *Loop) GetStatistics() transport.Statistics {
 	return l.inbound.GetStatistics().Add(l.outbound.GetStatistics())
 }
 
+// GetBundleLoad is that of the outbound transport.
+func (l *Loop) GetBundleLoad() float64 { return l.outbound.GetBundleLoad() }
+
 // Done returns a channel that is closed after the last callback has returned.
 func (l *Loop) Done() <-chan struct{} { return l.done }
 

@@ -66,13 +66,7 @@ func (b *SendBatch) sendPackets() {
 	if p == nil {
 		return
 	}
-	for index := 0; index < len(p.packets); {
-		sentCount, err := b.client.socket.writePackets(p.packets[index:])
-		if index += sentCount; err != nil {
-			b.client.recordWriteError(p.calls[index], err)
-			index++
-		}
-	}
+	b.client.socket.writeAllPackets(p.packets, func(index int, err error) { b.client.recordWriteError(p.calls[index], err) })
 	clear(p.calls)
 	b.pending, *p = nil, pendingPackets{buffer: p.buffer[:0], packets: p.packets[:0], calls: p.calls[:0]}
 	pendingPool.Put(p)

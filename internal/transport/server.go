@@ -35,6 +35,8 @@ type server struct {
 	preferredSources              atomic.Pointer[[]netip.Addr]
 	onVersionRefusal              func(from netip.AddrPort, err error)
 
+	responses responseBundler
+
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
 	// unconfirmedSessions have had no request. They are kept apart, so that initiations

@@ -55,7 +55,9 @@ func (s *server) sendResponses(action *serverAction) {
 		}
 		f.addPacket(aead, &header, &f.response)
 	}
-	_ = f.sendTo(s.socket, action.address) // a failed write is a lost packet: the client polls
+	if count != 1 || !s.responses.addPacket(s.socket, f.buffer, action.address) {
+		_ = f.sendTo(s.socket, action.address) // a failed write is a lost packet: the client polls
+	}
 }
 
 // respondStatelessly answers a poll with one packet, which is within the

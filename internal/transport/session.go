@@ -96,6 +96,8 @@ type outboundSession struct {
 	callCount     uint16
 	finishedCalls []uint16
 	rtt           rttEstimator
+	// bundleCallTime is when the latest call with CallOptions.MayBundle started.
+	bundleCallTime time.Time
 }
 
 // acceptsCalls is false for nil.

@@ -128,6 +128,17 @@ func (s *socket) writePackets(packets []udp.Packet) (sentCount int, err error) {
 	return sentCount, err
 }
 
+// writeAllPackets skips each packet whose write fails, and passes its index to onError.
+func (s *socket) writeAllPackets(packets []udp.Packet, onError func(index int, err error)) {
+	for index := 0; index < len(packets); {
+		sentCount, err := s.writePackets(packets[index:])
+		if index += sentCount; err != nil {
+			onError(index, err)
+			index++
+		}
+	}
+}
+
 func (s *socket) getStatistics() Statistics {
 	return Statistics{
 		SentBytes:        s.sentBytes.Load(),

@@ -99,6 +99,8 @@ type CallOptions struct {
 	ResentSize *atomic.Int64
 	// Batch, if not nil, may hold the first flight until the caller flushes it.
 	Batch *SendBatch
+	// MayBundle lets a short first flight wait for others to the same server, for up to 4 ms and only under load; see GetBundleLoad.
+	MayBundle bool
 }
 
 // Request is an inbound call.
@@ -243,16 +245,23 @@ func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
 		isWellFormed = t.client.handleReset(packet)
 	case isForeignRequest(packet):
 		t.server.handleForeignRequest(packet, from)
+	case packet[0] == bundleType:
+		isWellFormed = t.handleBundle(packet, from)
 	default:
-		if header, isValid := parseHeader(packet); isValid && header.isRequest() {
-			isWellFormed = t.server.handlePacket(&header, packet, from)
-		} else if isValid {
-			isWellFormed = t.client.handlePacket(&header, packet)
-		}
+		isWellFormed = t.handleCallPacket(packet, from)
 	}
 	if !isWellFormed {
 		t.socket.malformedPackets.Add(1)
 	}
+}
+
+// handleCallPacket handles a request or a response.
+func (t *Transport) handleCallPacket(packet []byte, from netip.AddrPort) (isWellFormed bool) {
+	header, isValid := parseHeader(packet)
+	if isValid && header.isRequest() {
+		return t.server.handlePacket(&header, packet, from)
+	}
+	return isValid && t.client.handlePacket(&header, packet)
 }
 
 func checkPayloadSize(payload []byte) error {
