@@ -79,6 +79,7 @@ type directSearch struct {
 	viewHopCount int
 	// viewSources have announced a view without sending it.
 	viewSources []viewSource
+	prekeyFetch prekeyFetch
 	// replicas is in ascending order of round trip.
 	replicas []*server
 	// servers includes replicas, and has the indexes of tracker.
@@ -177,7 +178,7 @@ func (s *directSearch) startWalk(approaches bool) {
 			state := s.getServer(to)
 			state.hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
-			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly() && (s.view == nil || s.router.IsOutgrown(s.view))) && s.isBestViewSource(to)
+			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly() && (s.view == nil || s.router.IsOutgrown(s.view))) && s.isBestViewSource(to, s.getViewRaceWidth(to))
 			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) && !state.isFetching && !state.isPaging {
 				query.Read = s.lookup.newRead()
 			}

@@ -42,10 +42,15 @@ func (l *lookup) isBlocked() bool {
 	})
 }
 
+// mayGetReply reports whether a read is in flight or waits for a prekey.
+func (s *directSearch) mayGetReply() bool {
+	return s.prekeyFetch == prekeysAwaited || slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting })
+}
+
 // askFilters reads the replicas again whose replies lack a current answer of their filters, while those can
-// still prove absence. Each is asked once for each view and policy, and again at a retry if the budgets pay.
+// still prove absence. Each is asked once for each view and policy when no other proof can follow, and again at a retry if the budgets pay.
 func (s *directSearch) askFilters(isRetry bool) {
-	if !s.hasAskedAll || !s.needsFilters() || !isRetry && !s.isBlocked() || s.getProof() == proof.Exhaustive {
+	if !s.hasAskedAll || !s.needsFilters() || !isRetry && !s.isBlocked() && s.mayGetReply() || s.getProof() == proof.Exhaustive {
 		return
 	}
 	var unknown []*server

@@ -61,6 +61,9 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *routing.Query,
 	if l.hasReply = true; traced != nil {
 		traced.ContactCount, traced.HasView, traced.Reason = len(reply.Contacts), reply.Context.View != nil, "the request was for the route or the view only"
 	}
+	if reply.Context.View != nil && s.prekeyFetch == prekeysUnchecked {
+		s.prekeyFetch = prekeysDone
+	}
 	if s.view == nil {
 		s.viewHopCount = state.hopCount
 	}

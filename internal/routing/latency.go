@@ -178,7 +178,7 @@ func (r *Router) GetOverdueDelay(server identity.Endpoint) time.Duration {
 	if !isKnown {
 		roundTrip = r.latencies.mean
 	}
-	if r.needsHandshake(server) {
+	if r.NeedsHandshake(server) {
 		roundTrip *= 2
 	}
 	return min(roundTrip+roundTrip/4+2*minRoundTripGain+max(3*r.latencies.lateness, r.getExpectedQueueDelay()), r.Network.RequestTimeout/2)

@@ -140,8 +140,8 @@ func (r *Router) refreshMemberPrekey(sender identity.Endpoint, expiry int64) {
 	}
 }
 
-// needsHandshake reports whether a query to server is expected to take two round trips.
+// NeedsHandshake reports whether a query to server is expected to take two round trips.
 // Replies leave a prekey that outlasts their session, so few sessions exist without one.
-func (r *Router) needsHandshake(server identity.Endpoint) bool {
+func (r *Router) NeedsHandshake(server identity.Endpoint) bool {
 	return r.findPrekey(server.ID, r.Now()).Expiry == 0
 }

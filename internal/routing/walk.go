@@ -199,7 +199,7 @@ func (w *Walk) sendQuery(c *candidate) {
 	hedgeDelay := r.GetHedgeDelay()
 	if w.approach != nil {
 		query.Selection, hedgeDelay = wire.SelectNextHops, w.approach.getOverdueDelay(r, c.endpoint)
-	} else if r.needsHandshake(c.endpoint) {
+	} else if r.NeedsHandshake(c.endpoint) {
 		hedgeDelay = max(hedgeDelay, r.GetOverdueDelay(c.endpoint))
 	}
 	if options.OnSend != nil {
