@@ -13,8 +13,8 @@ import (
 // CallOptions is what only the sender's side knows about a call. Its estimates may be 0.
 type CallOptions struct {
 	Timeout time.Duration
-	// IsAbandoned, if not nil, is set once the sender needs the reply only as a measurement.
-	IsAbandoned *atomic.Bool
+	// Demand, which may be nil, is how much the sender needs the reply at present.
+	Demand *flow.Demand
 	// HasLargeReply means that the reply to a query may be late because of its size.
 	HasLargeReply bool
 	// RetransmissionDelay is added to the retransmission timeout.
@@ -31,7 +31,7 @@ type CallOptions struct {
 }
 
 // IsAwaited reports whether the sender still waits for the reply.
-func (o *CallOptions) IsAwaited() bool { return o.IsAbandoned == nil || !o.IsAbandoned.Load() }
+func (o *CallOptions) IsAwaited() bool { return o.Demand.IsAwaited() }
 
 // Call is Host.Call for a request whose reply must have type R.
 func Call[R wire.Message](h Host, to identity.Endpoint, request wire.Message, timeout time.Duration, done func(R, error)) (cancel func()) {

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -44,9 +43,9 @@ type bulkGroup struct {
 	roundTrips  []time.Duration
 	digestCount int
 	// arrived has the requests whose replies the searches have not seen.
-	arrived     []*bulkRequest
-	isAbandoned atomic.Bool
-	expanded    expandedReply
+	arrived  []*bulkRequest
+	demand   flow.Demand
+	expanded expandedReply
 }
 
 // bulkRound is requests that were sent together.
@@ -178,8 +177,8 @@ func (g *bulkGroup) newQuery(request *bulkRequest, needsDigests bool) *routing.Q
 	query := g.router.NewQuery(g.version, first.position)
 	query.Context = g.router.Directory.NewContext(g.version, first.view, g.bulk.outdated[request.server.ID])
 	query.Read = &wire.Read{ReaderVersion: g.bulk.getVersion(), NeedsDigests: needsDigests}
-	query.Priority, query.IsAbandoned = flow.DrawPriority(g.router.Random()), &g.isAbandoned
-	query.CanSend = func() bool { return !g.isAbandoned.Load() && g.bulk.canSend(first.lookup, g.version) }
+	query.Priority, query.Demand = flow.DrawPriority(g.router.Random()), &g.demand
+	query.CanSend = func() bool { return g.demand.IsAwaited() && g.bulk.canSend(first.lookup, g.version) }
 	if query.Timeout = g.router.Network.RequestTimeout; needsDigests {
 		query.Read.Salt = record.NewPageSalt()
 	}
@@ -260,7 +259,7 @@ func (g *bulkGroup) checkSignatures(network identity.NetworkID, now time.Time) {
 }
 
 func (g *bulkGroup) finish() {
-	g.isAbandoned.Store(true)
+	g.demand.Abandon()
 	for _, s := range g.searches {
 		s.settle()
 		g.bulk.judgeKey(s.key, !s.needsNextPage)

@@ -7,7 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
-// pollPeriod is the attempts from one pollReplica to the next.
+// pollPeriod is the attempts from one pollReplica to the next, unless one answer is missing.
 const pollPeriod = 2
 
 // catchUpReadCount is the reads that one answer with authority earns.
@@ -18,7 +18,7 @@ const catchUpReadCount = 2
 // takes its budget from the retries, on credit, since those of silent servers can use all of it.
 func (s *directSearch) pollReplica() {
 	isStalled := s.lookup.canWiden() || s.lookup.getAge() >= s.router.Network.RequestTimeout
-	if s.lookup.attempt%pollPeriod != 0 || !s.canProve() || !isStalled {
+	if s.lookup.attempt%pollPeriod != 0 && !s.lookup.demand.IsCritical() || !s.canProve() || !isStalled {
 		return
 	}
 	if uncounted := s.listUncounted(); len(uncounted) > 0 {

@@ -2,7 +2,6 @@ package lookup
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -63,8 +62,8 @@ type overload struct {
 	servedCount, refusedCount int
 	pauseCount                int
 	resumeTime                time.Duration
-	// isAbandoned is shared with the transport of each query.
-	isAbandoned atomic.Bool
+	// demand is shared with the transport of each query.
+	demand flow.Demand
 	// shedReason is set if overload has ended the lookup.
 	shedReason string
 }
@@ -264,11 +263,18 @@ func (l *lookup) chargeWalk() {
 
 // tryRetry pays for a read beyond the first attempt if both budgets allow it.
 func (l *lookup) tryRetry() bool {
-	now := l.Router.Uptime()
-	if !l.budget.CanSpend(1, now) || !l.Router.RetryBudget.TrySpend(1, now) {
+	if !l.budget.CanSpend(1, l.Router.Uptime()) || !l.tryPeerRetry() {
 		return false
 	}
 	l.budget.Spend(1)
+	return true
+}
+
+// tryPeerRetry pays for such a read from the router's budget alone.
+func (l *lookup) tryPeerRetry() bool {
+	if !l.Router.RetryBudget.TrySpend(1, l.Router.Uptime()) {
+		return false
+	}
 	l.paidCount++
 	return true
 }

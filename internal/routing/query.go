@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -18,19 +19,19 @@ type Query struct {
 	// Timeout, if not 0, replaces the request timeout, and means that the reply may be
 	// late because of its size.
 	Timeout time.Duration
-	// IsAbandoned is as in host.CallOptions.
-	IsAbandoned *atomic.Bool
+	// Demand is as in host.CallOptions.
+	Demand *flow.Demand
 
 	// setupTime is host.CallOptions.SetupTime.
 	setupTime atomic.Int64
 }
 
 // IsAwaited reports whether the sender still waits for the reply.
-func (q *Query) IsAwaited() bool { return (&host.CallOptions{IsAbandoned: q.IsAbandoned}).IsAwaited() }
+func (q *Query) IsAwaited() bool { return q.Demand.IsAwaited() }
 
 func (r *Router) newCallOptions(to identity.Endpoint, query *Query, s *space) host.CallOptions {
 	options := host.CallOptions{
-		Timeout: max(query.Timeout, r.Network.RequestTimeout), IsAbandoned: query.IsAbandoned, HasLargeReply: query.Timeout != 0,
+		Timeout: max(query.Timeout, r.Network.RequestTimeout), Demand: query.Demand, HasLargeReply: query.Timeout != 0,
 		ExpectedGroupsSize: s.groupsSize, RetransmissionDelay: r.getRetransmissionDelay(query),
 		Prekey: r.preparePrekeys(to.ID, query), SetupTime: &query.setupTime,
 	}

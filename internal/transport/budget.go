@@ -30,6 +30,9 @@ type retransmitBudget struct {
 	responseTime, silenceStart, silentRetransmitTime time.Duration
 }
 
+// expectsPromptReply reports whether only a queue can delay the reply: the handler waits for no disk or peer.
+func (o *CallOptions) expectsPromptReply() bool { return !o.Authenticated && !o.IsForwarded }
+
 // recordResponse earns, unless the response shows that a call was retransmitted although
 // nothing was lost. Under overload that is true of nearly all retransmissions.
 func (b *retransmitBudget) recordResponse(wasNeedless bool, now time.Duration) {
@@ -49,11 +52,11 @@ func (b *retransmitBudget) configure() {
 // wait, or 0 if it may transmit again.
 func (b *retransmitBudget) getPostponement(options *CallOptions, silence, now time.Duration) time.Duration {
 	switch b.configure(); {
-	case options.IsAbandoned != nil && options.IsAbandoned.Load():
+	case !options.Demand.IsAwaited():
 		return math.MaxInt64
 	case options.IsUrgent:
 		return 0
-	case !options.Authenticated && now < b.silentRetransmitTime:
+	case !options.Authenticated && !options.Demand.IsCritical() && now < b.silentRetransmitTime:
 		return min(b.silentRetransmitTime-now, silencePollInterval)
 	case silence >= unbudgetedInterval || b.budget.TrySpend(1, now):
 		b.recordRetransmission(now-silence, now)

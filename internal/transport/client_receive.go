@@ -66,7 +66,7 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 		return actionNone
 	}
 	isLate := body.timestamp == 0 || body.kind == kindPending
-	c.budget.recordResponse(isLate && call.timeoutCount > 0 && !call.hasResponse && !call.options.Authenticated, workqueue.ReadClock())
+	c.budget.recordResponse(isLate && call.timeoutCount > 0 && !call.hasResponse && call.options.expectsPromptReply(), workqueue.ReadClock())
 	call.recordResponse(header, body)
 	switch body.kind {
 	case kindFragment:

@@ -25,7 +25,7 @@ func (m *RetransmissionModel[Server]) GetPostponement(options *CallOptions, sile
 
 // RecordResponse takes whether the first response of a retransmitted call shows that nothing was lost.
 func (m *RetransmissionModel[Server]) RecordResponse(options *CallOptions, wasNeedless bool, now time.Duration) {
-	m.budget.recordResponse(wasNeedless && !options.Authenticated, now)
+	m.budget.recordResponse(wasNeedless && options.expectsPromptReply(), now)
 }
 
 // AddSample records the round trip of a response.

@@ -45,10 +45,14 @@ func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.D
 	} else if options.ExpectedRoundTrip > 0 {
 		timeout = options.ExpectedRoundTrip*5/4 + margin
 	}
+	maxTimeout := maxRetransmitTimeout
+	if options.Demand.IsCritical() {
+		maxTimeout = max(timeout, flow.CriticalInterval)
+	}
 	if !options.Authenticated && timeoutCount > 1 {
 		timeoutCount += timeoutCount - 1 // many readers ask one slow server at the same time
 	}
-	return min(flow.GetBackoff(timeout, maxRetransmitTimeout, timeoutCount)+options.ExpectedHandlingTime, maxRetransmitTimeout)
+	return min(flow.GetBackoff(timeout, maxTimeout, timeoutCount)+options.ExpectedHandlingTime, maxRetransmitTimeout)
 }
 
 // getReorderDelay returns how long to wait for the rest of a flight. An authenticated

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
@@ -90,9 +91,10 @@ type CallOptions struct {
 	ExpectedReplySize int
 	// IsUrgent exempts the call from the budget for retransmissions.
 	IsUrgent bool
-	// IsAbandoned, if not nil, is set once nothing waits for the reply. The call then
-	// is not retransmitted.
-	IsAbandoned *atomic.Bool
+	// IsForwarded means that the handler waits for a third peer, so a late reply is no sign of overload.
+	IsForwarded bool
+	// Demand, which may be nil, ends the retransmissions or their backoff.
+	Demand *flow.Demand
 	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
 	Retransmissions *atomic.Int64
 	// ResentSize, if not nil, counts the bytes of request fragments that are sent again after a response.

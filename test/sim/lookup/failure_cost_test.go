@@ -24,7 +24,7 @@ func countLookupRequests(n *simtest.Network, reader *simulation.Node, content []
 	n.T.Helper()
 	isCounted := false // about the previous message, which a Relay carries
 	isFromLookup := false
-	n.ObserveCall = func(_ wire.Message, options host.CallOptions) { isFromLookup = options.IsAbandoned != nil } // only a lookup sets it
+	n.ObserveCall = func(_ wire.Message, options host.CallOptions) { isFromLookup = options.Demand != nil } // only a lookup sets it
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch message.(type) {
 		case *wire.Query:

@@ -1,10 +1,10 @@
 package lookup_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -84,10 +84,10 @@ func TestCrowdOfCallsWaitsForALateFirstReply(t *testing.T) {
 	content := n.Store(n.OldClient, 1)[0]
 	n.ExpectNotFound(n.NewContents(3), n.OldClient)
 	n.DelayLinks(n.OldClient, 100*time.Millisecond)
-	foundCount, requestCount, lookups := 0, 0, map[*atomic.Bool]bool{}
+	foundCount, requestCount, lookups := 0, 0, map[*flow.Demand]bool{}
 	n.ObserveCall = func(_ wire.Message, options host.CallOptions) {
-		if options.IsAbandoned != nil { // each lookup has its own
-			lookups[options.IsAbandoned] = true
+		if options.Demand != nil { // each lookup has its own
+			lookups[options.Demand] = true
 		}
 	}
 	const callCount = 40
