@@ -15,6 +15,8 @@ An id without rows counts as provided without a group, so existing catalogs need
 
 `unprovide CID` ignores groups, since a takedown must not depend on them. `--replace` without a group keeps them, since its list cannot know them. A group has HTTP paths of its own: an earlier release would ignore `?group=` and replace its whole catalog.
 
+The first version of the [salvage](bug-45-catalog-salvage.md) dropped every group, even if only the manifest was damaged. All ids then counted as provided without one, so the next `provide --replace` would withdraw the blocks of every pin, and `unprovide --group` none. It also dropped the withdrawals that were not sent yet. Now either row of a membership restores it, as for an id. The unnamed membership has only one row, so an id that shows the loss of such rows gets it: keeping an id too long is the cheaper error. `TestSalvageKeepsGroupsAndPendingWithdrawals` failed before.
+
 ## CAR files
 
 go-car parses the headers and CIDs. Its `SkipNext` reads every block of a CARv2 file, and takes a payload that is cut between two blocks for complete, which `--replace` would turn into a withdrawal. So the reader skips the data itself, and checks the payload's length. Hashes are not checked: that would read every byte, and a wrong block hurts only its own provider.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -12,9 +13,12 @@ import (
 // salvageTable precedes the keys of a damaged catalog in the database of a Salvage.
 const salvageTable table = '~'
 
+// salvagedTables are those that a Salvage reads, beside the base index.
+var salvagedTables = []table{itemTable, stateTable, membershipTable, groupItemTable, pendingWithdrawalTable, withdrawalTable}
+
 // Salvage rebuilds a catalog from those of its mutations that are readable. An item has
 // a row in itemTable and one in the base index, so either restores it, and the deletion of
-// either shows its withdrawal. All other tables follow from these.
+// either shows its withdrawal. Groups and unsent withdrawals are kept too. All other tables follow from these.
 type Salvage struct {
 	// rows has the newest salvagedRow of each key.
 	rows    kv.Database
@@ -51,7 +55,7 @@ func getBaseIndexPrefix() []byte {
 // AddMutation takes mutations in any order. Of those of one key, the highest sequence counts.
 func (s *Salvage) AddMutation(mutation kv.Mutation, sequence uint64) error {
 	key := mutation.Key
-	if !bytes.HasPrefix(key, itemTable.newKey()) && !bytes.HasPrefix(key, getBaseIndexPrefix()) && !bytes.Equal(key, stateTable.newKey()) {
+	if len(key) == 0 || !slices.Contains(salvagedTables, table(key[0])) && !bytes.HasPrefix(key, getBaseIndexPrefix()) {
 		return nil
 	}
 	if sequence >= s.pending[string(key)].sequence {
@@ -80,7 +84,7 @@ type salvagedItem struct {
 	multihash []byte
 }
 
-// WriteCatalog adds the items and the state to target, an empty database.
+// WriteCatalog adds the state, the items, their groups and the unsent withdrawals to target, an empty database.
 func (s *Salvage) WriteCatalog(target kv.Database) error {
 	catalog, err := OpenCatalog(target)
 	if err != nil {
@@ -90,23 +94,40 @@ func (s *Salvage) WriteCatalog(target kv.Database) error {
 		return err
 	}
 	return s.rows.View(func(reader kv.Reader) {
-		var items []salvagedItem
-		for key, data := range kv.ScanPrefix(reader, salvageTable.newKey()) {
+		if row, exists := getSalvagedRow(reader, stateTable.newKey()); exists && !row.isDeletion {
+			reader.Fail(catalog.SaveState(row.value))
+		}
+		copySalvagedRows(reader, []table{itemTable, positionIndexTable}, func(reader kv.Reader, key []byte, row salvagedRow) []salvagedItem {
+			if item, isKept := findSalvagedItem(reader, key, row); isKept {
+				return []salvagedItem{item}
+			}
+			return nil
+		}, catalog.addSalvagedItems)
+		copySalvagedRows(reader, []table{membershipTable, groupItemTable}, findSalvagedMemberships, catalog.addSalvagedMemberships)
+		copySalvagedRows(reader, []table{pendingWithdrawalTable, withdrawalTable}, func(_ kv.Reader, key []byte, row salvagedRow) []kv.Mutation {
+			return []kv.Mutation{{Key: bytes.Clone(key), Value: bytes.Clone(row.value)}}
+		}, func(mutations []kv.Mutation) error {
+			return target.Update(func(_ kv.Reader, batch *kv.Batch) { *batch = append(*batch, mutations...) })
+		})
+	})
+}
+
+// copySalvagedRows converts each row of tables that is no deletion, and writes the results in chunks.
+func copySalvagedRows[T any](reader kv.Reader, tables []table, convert func(kv.Reader, []byte, salvagedRow) []T, write func([]T) error) {
+	var chunk []T
+	for _, source := range tables {
+		for key, data := range kv.ScanPrefix(reader, salvageTable.newKey(source.newKey())) {
 			var row salvagedRow
 			if !decodeRow(reader, key, data, &row) || row.isDeletion {
 				continue
 			}
-			if key = key[1:]; table(key[0]) == stateTable {
-				reader.Fail(catalog.SaveState(row.value))
-			} else if item, isKept := findSalvagedItem(reader, key, row); isKept {
-				if items = append(items, item); len(items) == indexChunkSize {
-					reader.Fail(catalog.addSalvagedItems(items))
-					items = nil
-				}
+			if chunk = append(chunk, convert(reader, key[1:], row)...); len(chunk) >= indexChunkSize {
+				reader.Fail(write(chunk))
+				chunk = nil
 			}
 		}
-		reader.Fail(catalog.addSalvagedItems(items))
-	})
+	}
+	reader.Fail(write(chunk))
 }
 
 // findSalvagedItem returns the item of a row of itemTable, unless a later row of the index
