@@ -62,7 +62,7 @@ func (in *cidInput) getInvalidError() error {
 }
 
 // forEachBatch passes the content ids to send, in batches that fit one
-// request. It reports and counts the invalid ones.
+// request. It reports and counts the invalid ones. It returns a read error after it has sent the earlier ids.
 func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, arguments []string, send func(ids []cid.Cid) error) error {
 	var sources []cidSource
 	if len(arguments) > 0 {
@@ -89,14 +89,15 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 	for isOpen := true; isOpen; {
 		var received []parsedCID
 		var batch []cid.Cid
+		var readErr error
 		received, isOpen = contentid.ReceiveBatch(ctx, items, httpapi.MaxCIDCount, batchDelay)
-		for _, item := range received {
-			switch {
+		for index := 0; index < len(received) && readErr == nil; index++ {
+			switch item := received[index]; {
 			case errors.Is(item.err, contentid.ErrInvalid):
 				in.invalidCount++
 				command.PrintErrln(item.err)
 			case item.err != nil:
-				return newExitError(ExitUsage, "%w", item.err)
+				readErr = newExitError(ExitUsage, "%w", item.err)
 			default:
 				batch = append(batch, item.id)
 				hash := maphash.Bytes(seed, item.id.Hash())
@@ -111,6 +112,9 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			if err := send(batch); err != nil {
 				return err
 			}
+		}
+		if readErr != nil {
+			return readErr
 		}
 	}
 	if ctx.Err() != nil {
