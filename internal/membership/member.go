@@ -31,6 +31,9 @@ type Config struct {
 	Software  keyspace.Version
 	// State must share its fate with the records of the keyspace.
 	State store.State
+	// IsStoreIntact means that the store has every write that the last process has confirmed, and a
+	// state that it has saved. The restart then equals a pause, and needs no verification.
+	IsStoreIntact bool
 	// GetReport returns the census report of a renewal. It may be nil.
 	GetReport func() census.Report
 	// GetCertificate returns the server's certificate, or nil. It may be nil.

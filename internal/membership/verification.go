@@ -13,7 +13,7 @@ import (
 type Causes uint8
 
 const (
-	// CauseRestart is a start without a clean stop. The disk may be a backup that is
+	// CauseRestart is a start without a clean stop or an intact store. The disk may be a backup that is
 	// newer than its last accepted counter.
 	CauseRestart Causes = 1 << iota
 	// CauseShrink is a removal after which no successor copies the removed server's keys.
@@ -128,7 +128,7 @@ func (m *Member) canConfirmWrites(v *view.View) bool {
 // checkRestart runs once the saved state is loaded. A backup has every write of the
 // views before its own, since a server acknowledges only under its newest view.
 func (m *Member) checkRestart() {
-	if saved := m.state.view; saved != nil && !m.state.hasStoppedCleanly {
+	if saved := m.state.view; saved != nil && !m.state.hasStoppedCleanly && !m.config.IsStoreIntact {
 		m.requireVerification(CauseRestart, m.GetKeysIn(saved), saved.Epoch, saved)
 		m.state.filter.withhold(saved)
 	}

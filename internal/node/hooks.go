@@ -18,6 +18,8 @@ import (
 type Hooks struct {
 	// FileSystem replaces the operating system's for the stores and the Raft log.
 	FileSystem vfs.FS
+	// VolatileDirectory, unless it is empty, replaces that of disk.PrepareVolatileDirectory.
+	VolatileDirectory string
 	// WrapHost returns the host that the state machines run on.
 	WrapHost func(*eventloop.Loop) host.Host
 	// LookupHost replaces the operating system's resolver.
@@ -33,6 +35,13 @@ type Hooks struct {
 }
 
 func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, disk.SystemFS) }
+
+func (h Hooks) getVolatileDirectory() string {
+	if h.VolatileDirectory == "" {
+		return disk.PrepareVolatileDirectory()
+	}
+	return h.VolatileDirectory
+}
 
 func (h Hooks) getHost(loop *eventloop.Loop) host.Host {
 	if h.WrapHost == nil {

@@ -151,12 +151,12 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		return nil
 	}
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
-	quota := c.Settings.GetQuota()
+	quota, volatileDirectory := c.Settings.GetQuota(), c.Hooks.getVolatileDirectory()
 	stores, errs := make([]*disk.Records, len(c.Software.Schemes)), make([]error, len(c.Software.Schemes))
 	var group sync.WaitGroup // the server is silent until all are open
 	for i, scheme := range c.Software.Schemes {
 		group.Go(func() {
-			stores[i], errs[i] = disk.RecoverRecords(fileSystem, getStoreDirectory(c.DataDirectory, scheme.Version()), scheme, quota, func(damage error) {
+			stores[i], errs[i] = disk.ResumeRecords(fileSystem, getStoreDirectory(c.DataDirectory, scheme.Version()), volatileDirectory, scheme, quota, func(damage error) {
 				n.logger.Error("the store is damaged or restored; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
 			})
 		})
@@ -168,7 +168,9 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 			continue
 		}
 		n.resources = append(n.resources, stores[i])
-		peerConfig.Stores[scheme.Version()] = stores[i]
+		if peerConfig.Stores[scheme.Version()] = stores[i]; stores[i].IsIntact() {
+			peerConfig.IntactStores |= keyspace.NewVersions(scheme.Version())
+		}
 	}
 	return err
 }

@@ -43,8 +43,10 @@ type Config struct {
 	// GetCertificate, if not nil, returns a server's present certificate, or nil.
 	GetCertificate func() *admission.Certificate
 	// Stores has a server's store for each scheme. A client leaves it empty.
-	Stores  map[keyspace.Version]store.Records
-	Catalog store.Catalog
+	Stores map[keyspace.Version]store.Records
+	// IntactStores is those for which membership.Config.IsStoreIntact holds.
+	IntactStores keyspace.Versions
+	Catalog      store.Catalog
 	// State keeps the latest policy and some contacts across restarts.
 	State store.Cache
 	// ProviderAddresses are the binary multiaddrs in this peer's records.

@@ -152,6 +152,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 		memberConfig := membership.Config{
 			Host: host.Prioritize(h), Network: config.Network, Directory: directory, Client: client, Self: p.Router.GetSelf().Endpoint,
 			Keyspace: version, Software: config.Software.Version(), State: records, GetCertificate: config.GetCertificate, Logger: config.Logger,
+			IsStoreIntact: config.IntactStores.Contains(version),
 		}
 		if version == keyspace.BaseVersion {
 			memberConfig.GetReport = func() census.Report { return p.counter.GetReport(h.Uptime()) }

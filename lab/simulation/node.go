@@ -64,6 +64,7 @@ type Node struct {
 	certificate *admission.Certificate
 	// isFoundingForbidden means that the coordinator has known a revision, and so has lost config.FoundingFileName.
 	isFoundingForbidden bool
+	volatileWatermarks  [keyspace.MaxVersion + 1]volatileWatermark
 }
 
 // WipeDisk gives a node that is not running an empty disk.
@@ -129,19 +130,22 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 			if n.Disk.Stores[version] == nil {
 				n.Disk.Stores[version] = memory.NewRecords(config.NewPeer(n.Role).GetQuota())
 			}
-			peerConfig.Stores[version] = n.Disk.Stores[version]
+			if peerConfig.Stores[version] = n.Disk.Stores[version]; n.consumeVolatileWatermark(version) {
+				peerConfig.IntactStores |= keyspace.NewVersions(version)
+			}
 		}
 	}
 	n.Faults.WrapStores(&peerConfig)
 	return peerConfig
 }
 
-// Crash stops the node at once, if it is running.
+// Crash stops the node at once, if it is running, as a loss of power does.
 func (n *Node) Crash() {
 	if n.Host != nil {
 		n.Host.Crash()
 	}
 	n.Host, n.Peer, n.Coordinator = nil, nil, nil
+	clear(n.volatileWatermarks[:])
 }
 
 // Stop hands a peer's records off, stops it, and runs done.

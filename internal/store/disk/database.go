@@ -38,6 +38,8 @@ type database struct {
 	latestCommit chan struct{}
 	// updateNumber is that of the last applied update.
 	updateNumber uint64
+	// openedNumber is that of the last update that the files had when they were opened, or 0 if they lacked an earlier one.
+	openedNumber uint64
 	// repair is added to the first update, which it makes non-empty.
 	repair kv.Batch
 
@@ -65,6 +67,8 @@ type databaseConfig struct {
 	// a loss of power, a damaged end of the log can then look like an intact database of an earlier update. So
 	// the owner must treat every unclean start as a possible rollback. See journal/syncs.md.
 	hasLazyWatermark bool
+	// volatileWatermark, which may be nil, follows the watermark.
+	volatileWatermark *volatileWatermark
 	// mergesForReads compacts the database once its sorted runs have cost reads as much. It also installs a mergeGate.
 	mergesForReads bool
 	// onTruncation, if set, lets a database that has lost only its latest updates
@@ -122,6 +126,9 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 	if len(numbers) == 0 { // the first release did not number its updates
 		numbers = []uint64{0}
 		d.repair.Delete(schema.NewUpdateKey(0))
+	}
+	if len(numbers) == 1 {
+		d.openedNumber = numbers[0]
 	}
 	d.updateNumber = max(numbers[len(numbers)-1], durableNumber)
 	for _, number := range numbers {
@@ -239,7 +246,7 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 		d.failure.set(batch.SyncWait())
 		d.failure.set(batch.Close())
 		<-previousCommit
-		_ = d.failure.runWrite(func() error { return d.watermark.raise(number) })
+		_ = d.failure.runWrite(func() error { return errors.Join(d.watermark.raise(number), d.config.volatileWatermark.raise(number)) })
 		d.publishSnapshot(applied)
 	}, nil
 }

@@ -39,6 +39,7 @@ type Records struct {
 	database *reopeningDatabase
 	// stopBuild ends the build of the index.
 	stopBuild context.CancelFunc
+	isIntact  bool
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged,
@@ -56,10 +57,17 @@ func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, qu
 // state, which makes its server a new incarnation. It keeps its records unless more than the
 // latest updates are lost. onDamage gets the cause. A large store returns while its index is pending.
 func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
-	config := databaseConfig{fileSystem: fileSystem, directory: directory, onTruncation: func(cause error, repair *kv.Batch) {
+	return ResumeRecords(fileSystem, directory, "", scheme, quota, onDamage)
+}
+
+// ResumeRecords is RecoverRecords for a store that can report IsIntact. volatileDirectory is empty, or a
+// directory that a reboot empties and that no restore of the disk changes, like that of PrepareVolatileDirectory.
+func ResumeRecords(fileSystem vfs.FS, directory, volatileDirectory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
+	config := databaseConfig{fileSystem: fileSystem, directory: directory, volatileWatermark: newVolatileWatermark(fileSystem, directory, volatileDirectory)}
+	config.onTruncation = func(cause error, repair *kv.Batch) {
 		onDamage(cause)
 		schema.DeleteState(repair)
-	}}
+	}
 	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota, minDeferredCount, onDamage) })
 }
 
@@ -71,9 +79,13 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 	if err != nil {
 		return nil, err
 	}
-	if err = database.checkMarker(); errors.Is(err, ErrRestored) && onRestore != nil {
+	isIntact, err := config.volatileWatermark.consume(database.current.openedNumber)
+	if err == nil {
+		err = database.checkMarker()
+	}
+	if errors.Is(err, ErrRestored) && onRestore != nil {
 		onRestore(err)
-		err = database.Update(func(_ kv.Reader, batch *kv.Batch) { schema.DeleteState(batch) })
+		isIntact, err = false, database.Update(func(_ kv.Reader, batch *kv.Batch) { schema.DeleteState(batch) })
 	}
 	if err == nil {
 		err = database.startMarking()
@@ -94,14 +106,19 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 		stopBuild()
 		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
-	return &Records{Records: records, database: database, stopBuild: stopBuild}, nil
+	return &Records{Records: records, database: database, stopBuild: stopBuild, isIntact: isIntact}, nil
 }
+
+// IsIntact reports whether the store was opened with every update that its last process has confirmed, and
+// that process has saved a state. If it is false, the files may be a snapshot.
+func (r *Records) IsIntact() bool { return r.isIntact }
 
 // SaveState implements store.State. A server calls it before each renewal of its lease, so the
 // marker advances here, and not in the far more frequent writes of records.
 func (r *Records) SaveState(state []byte) error {
 	err := r.Records.SaveState(state)
 	if err == nil {
+		r.database.config.volatileWatermark.arm()
 		err = r.database.advanceMarker()
 	}
 	return err
@@ -110,5 +127,5 @@ func (r *Records) SaveState(state []byte) error {
 // Close waits for the calls in progress and releases the directory.
 func (r *Records) Close() error {
 	r.stopBuild()
-	return r.database.Close()
+	return errors.Join(r.database.Close(), r.database.config.volatileWatermark.close())
 }

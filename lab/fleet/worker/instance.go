@@ -24,6 +24,9 @@ import (
 	"github.com/wayfern/wayfern/lab/world"
 )
 
+// volatileSuffix follows the path of a node's data directory, for the directory that stands for its machine's memory.
+const volatileSuffix = ".volatile"
+
 // instance is one start of a node.
 type instance struct {
 	run       Run
@@ -63,6 +66,9 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	}
 	i = &instance{run: run, directory: s.getDataDirectory(run.Node), fileSystem: crashfs.New(), injector: faulty.NewInjector(network)}
 	i.fileSystem.OnSync = func(path string) { s.syncs.addSync(i.directory, path) }
+	if err := os.MkdirAll(i.directory+volatileSuffix, 0o700); err != nil {
+		return nil, err
+	}
 	if i.conn, err = s.Listen(start); err != nil {
 		return nil, err
 	}
@@ -104,7 +110,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 
 func (i *instance) newHooks(spec world.NodeSpec, saveSemaphore chan struct{}) node.Hooks {
 	return node.Hooks{
-		FileSystem: i.fileSystem,
+		FileSystem: i.fileSystem, VolatileDirectory: i.directory + volatileSuffix,
 		WrapHost: func(loop *eventloop.Loop) host.Host {
 			i.loop, i.clock.Host = loop, loop
 			i.applyFaults(spec.Conditions)
@@ -161,11 +167,19 @@ func (i *instance) crash(dropsUnsynced bool) error {
 		err = errors.Join(err, i.outbound.Close())
 	}
 	i.pauseMutex.Unlock()
-	image := i.directory + ".crash"
+	image, volatile := i.directory+".crash", i.directory+volatileSuffix
+	if !dropsUnsynced { // before the disk, since the process goes on with its updates in progress
+		if copyErr := os.CopyFS(image+volatileSuffix, os.DirFS(volatile)); !errors.Is(copyErr, os.ErrNotExist) { // a start replaces its files
+			err = errors.Join(err, copyErr)
+		}
+	}
 	err = errors.Join(err, i.fileSystem.Copy(i.directory, image, dropsUnsynced))
 	i.conn.Gate.SetPaused(false)
 	if err = errors.Join(err, i.process.Close()); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(i.directory), os.Rename(image, i.directory))
+	if err = os.RemoveAll(volatile); !dropsUnsynced {
+		err = errors.Join(err, os.Rename(image+volatileSuffix, volatile))
+	}
+	return errors.Join(err, os.RemoveAll(i.directory), os.Rename(image, i.directory))
 }
