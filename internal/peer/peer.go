@@ -161,6 +161,9 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 		if err != nil {
 			return err
 		}
+		if member.GetVerification().Causes&membership.CauseRestart != 0 {
+			config.Logger.Info("the store may be a snapshot; verifying it against the other replicas", "keyspace", version)
+		}
 		directory.AddView(member.GetView())
 		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Budget: p.budget.AddKeyspace(), Logger: config.Logger})
 	}

@@ -18,10 +18,15 @@ const (
 	modelTest     = "TestModelHasNoAbsenceQuorumWithoutAHolder"
 	recoveryTest  = "TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks"
 	staggeredTest = "TestStaggeredLossOfThreeHoldersLosesNothing"
+	intactTest    = "TestStoreIsIntactOnlyWithEveryUpdateOfItsLastProcess"
+	volatilePath  = "internal/store/disk/volatile.go"
 	retainedTest  = "TestCopierSeesTheWritesToRetainedKeys"
 )
 
 var ruleMutations = []ruleMutation{
+	{"the number of a volatile watermark", "internal/store/disk", intactTest, replacement{volatilePath, "number <= openedNumber && ", "openedNumber > 0 && "}},
+	{"the token of a volatile watermark", "internal/store/disk", intactTest, replacement{volatilePath, "append(encodeWatermark(number), token...))", "encodeWatermark(number))"}},
+	{"the deletion of a used token", "internal/store/disk", intactTest, replacement{volatilePath, "v.fileSystem.Remove(tokenPath)", "nil"}},
 	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingRemovedCount <= SpareCount", "missingRemovedCount <= SpareCount+1"}},
 	{"listed sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingListedCount == 0", "missingListedCount <= 1"}},
 	{"the copy of a removed source's successor", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", " && e.IsComplete(replica, epoch)", " && len(replica.Spans) > 0"}},
