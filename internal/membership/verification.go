@@ -128,6 +128,7 @@ func (m *Member) canConfirmWrites(v *view.View) bool {
 // checkRestart runs once the saved state is loaded. A backup has every write of the
 // views before its own, since a server acknowledges only under its newest view.
 func (m *Member) checkRestart() {
+	m.filterFloorTime = m.startTime // the last process may have ended during its wait for the intents in flight
 	if saved := m.state.view; saved != nil && !m.state.hasStoppedCleanly && !m.config.IsStoreIntact {
 		m.requireVerification(CauseRestart, m.GetKeysIn(saved), saved.Epoch, saved)
 		m.state.filter.withhold(saved)

@@ -99,6 +99,9 @@ func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
 	n := w.nodes[id]
 	if n.Peer == nil || mode != world.StopGraceful && mode != world.StopForDowngrade {
 		w.crash(n)
+		if mode == world.StopPowerLoss {
+			n.Crash()
+		}
 		w.finish(done, nil)
 		return
 	}
@@ -116,7 +119,7 @@ func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
 }
 
 func (w *World) crash(n *worldNode) {
-	if n.Crash(); n.linked != nil {
+	if n.Kill(); n.linked != nil {
 		if n.linked.releaseState(); n.linked.process != nil {
 			n.linked.process.closeSockets()
 		}
