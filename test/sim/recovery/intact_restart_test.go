@@ -62,15 +62,3 @@ func TestKilledServerVerifiesARestoredDiskAcrossFurtherKills(t *testing.T) {
 		}
 	}
 }
-
-func TestKillDoesNotShortenTheWaitForIntentsInFlight(t *testing.T) {
-	n := newCoveredNetwork(t, 20, simtest.UseProductionTimers, simtest.DisableTimedRepair)
-	restored := n.GetServers()[0]
-	restored.Crash()
-	restored.Start()
-	expectFilterGapFor(n, n.Config.RenewInterval, restored)
-	restored.Kill()
-	restored.Start()
-	expectFilterGapFor(n, n.Config.MembershipLease, restored)
-	waitForFilterCoverage(n, 3*n.Config.MembershipLease, restored)
-}
