@@ -13,7 +13,7 @@ func TestVolatileDirectoryMustBePrivateAndInMemory(t *testing.T) {
 	if err != nil {
 		t.Skipf("no directory in memory: %v", err)
 	}
-	defer os.RemoveAll(parent)
+	defer func() { storetest.RequireNoError(t, os.RemoveAll(parent)) }()
 	runShell(t, parent, "mkdir -m 777 shared && mkdir -m 700 target && ln -s target link && touch file")
 	for name, isAccepted := range map[string]bool{"new": true, "target": true, "shared": false, "link": false, "file": false, "missing/new": false} {
 		if result := prepareVolatileDirectory(filepath.Join(parent, name)); (result != "") != isAccepted {

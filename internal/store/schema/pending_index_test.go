@@ -47,7 +47,7 @@ func describeLookupReads(t *testing.T, records *schema.Records) (results []strin
 			storetest.RequireNoError(t, records.ReadPages(prefix, nil, 3, max(cutoff, 0), func(found []record.Record, hasMore bool) bool {
 				var page record.Page
 				page.Fill(found, hasMore)
-				results = append(results, fmt.Sprint(prefix, cutoff, codec.Encode(&page)))
+				results = append(results, fmt.Sprint(prefix, cutoff, string(codec.Encode(&page))))
 				return true
 			}))
 		}
