@@ -54,9 +54,17 @@ func restartAllButHolders(announce *write, getDisk func(*replica) disk) {
 }
 
 // loseEntriesOfAnnounce leaves too few servers that cover the view, so the others must pull every replica.
+// On even ticks the holder is cut off too.
 func (s *schedule) loseEntriesOfAnnounce() {
 	if announce := s.announceNewKey(draw(s.world, s.keyspaces[:]...), coordinatorSide); announce != nil {
-		s.injectAfter(1, func() { restartAllButHolders(announce, draw(s.world, getBackup, replaceDisk)) })
+		s.injectAfter(1, func() {
+			restartAllButHolders(announce, draw(s.world, getBackup, replaceDisk))
+			for _, r := range announce.keyspace.replicas {
+				if r.isUnexpired(announce.records[0]) && s.now%2 == 0 {
+					r.side = farSide
+				}
+			}
+		})
 	}
 }
 

@@ -46,7 +46,7 @@ func TestEachMutationBreaksItsProperty(t *testing.T) {
 			RestoreKeepsCoverage, ShrinkingAbsenceQuorum, NoMembershipLease, FullFilterDropsEntries, CopyOmitsSaturation,
 			QuotaRefusesEntries, NoEntryMargin, ConversionKeepsDeadline, SharedDeadlines, DeadlineFromOwnUpgrade,
 			FilterFromLocalRecords, NoRestartWait, UnboundedIntent, FullPullOmitsOne, FullPullCountsNewDisk,
-			NoSuspension, GapEndsAfterRetention,
+			ReplicaCountsAsCopier, PullOmitsLostDisks, NoSuspension, GapEndsAfterRetention,
 		},
 		EarlyEnd:      {UncheckedAcknowledgement, CopyOverwritesDeadline, DormantClaimVouches, ReusedSerial},
 		RevivedRecord: {WithdrawalNeedsClaim, CopyOmitsWithdrawals, RestoredCatalogRenews},

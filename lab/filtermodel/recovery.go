@@ -12,6 +12,8 @@ type copyJob struct {
 	sources                                []*replica
 	pulled                                 map[*replica]int
 	filterSourceCounts, recordSourceCounts [len(epochSet{})]int
+	// hasCopier has the epochs that a pulled source covers without having been a replica.
+	hasCopier epochSet
 	// isRefused means that the copier's quota has refused a record.
 	isRefused bool
 }
@@ -108,6 +110,7 @@ func (w *world) pullFilter(r, source *replica) {
 		}
 		if source.filterCoverage[epoch] {
 			job.filterSourceCounts[epoch]++
+			job.hasCopier[epoch] = job.hasCopier[epoch] || !source.isReplicaIn(epoch) || w.Mutation == ReplicaCountsAsCopier
 		}
 		switch {
 		case r.filterCoverage[epoch]:
@@ -115,16 +118,24 @@ func (w *world) pullFilter(r, source *replica) {
 			r.filterCoverage[epoch] = true
 		case w.hasPulledEveryReplica(r, epoch) && w.hasPulledEveryReplica(r, job.fenceEpoch):
 			r.filterCoverage[epoch], past.isFullyPulled = true, true
+		case job.hasCopier[epoch]: // the product also pulls Q disks, which only guards against a lying copier
+			r.filterCoverage[epoch] = true
+		case w.Mutation == PullOmitsLostDisks && w.countPulledDisks(r, epoch) >= quorum && w.hasPulledEveryReplica(r, job.fenceEpoch):
+			r.filterCoverage[epoch], past.isFullyPulled = true, true
 		}
 	}
 }
 
-// hasPulledEveryReplica reports whether the job of r has pulled each replica of epoch, with its disk of that time.
-func (w *world) hasPulledEveryReplica(r *replica, epoch int) bool {
-	missingCount := countMatches(r.keyspace.views[epoch].replicas, func(source *replica) bool {
+// countPulledDisks counts the replicas of epoch that the job of r has pulled, with their disks of that time.
+func (w *world) countPulledDisks(r *replica, epoch int) int {
+	return countMatches(r.keyspace.views[epoch].replicas, func(source *replica) bool {
 		firstEpoch, isPulled := r.copy.pulled[source]
-		return !isPulled || firstEpoch > epoch && w.Mutation != FullPullCountsNewDisk
+		return isPulled && (firstEpoch <= epoch || w.Mutation == FullPullCountsNewDisk)
 	})
+}
+
+func (w *world) hasPulledEveryReplica(r *replica, epoch int) bool {
+	missingCount := len(r.keyspace.views[epoch].replicas) - w.countPulledDisks(r, epoch)
 	return missingCount == 0 || missingCount == 1 && w.Mutation == FullPullOmitsOne
 }
 

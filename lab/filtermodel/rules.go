@@ -87,6 +87,8 @@ const (
 	UnboundedIntent       Mutation = "an intent counts acknowledgements of any age"
 	FullPullOmitsOne      Mutation = "a pull of every replica may omit one"
 	FullPullCountsNewDisk Mutation = "a pull of every replica counts a replaced disk"
+	ReplicaCountsAsCopier Mutation = "a replica of the epoch stands for the others as a copier does"
+	PullOmitsLostDisks    Mutation = "a pull of Q disks and of every present replica needs no copier"
 	NoSuspension          Mutation = "a gap ends although a majority of its view is cut off"
 	GapEndsAfterRetention Mutation = "a gap ends K after its epoch"
 )

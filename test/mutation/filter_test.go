@@ -27,6 +27,7 @@ var filterMutations = []ruleMutation{
 	{"the wait for intents in flight", "test/sim/recovery", "TestRestoredServerCopiesOnlyAfterIntentsInFlight", replacement{"internal/replication/filtercopy/copier.go", "intentLeaseCount = 2", "intentLeaseCount = 0"}},
 	{"10 filter sources", "test/sim/recovery", "TestFilterCoverageNeedsTenSources", replacement{filterEvidencePath, "gap, quorum.FilterSourceQuorum)", "gap, quorum.FilterSourceQuorum-1)"}},
 	{"every restarted filter", "test/sim/recovery", "TestServersThatAllRestartedCoverTheirFiltersOnlyTogether", replacement{filterEvidencePath, "c.selectFullyPulledKeys(past.View, part.Keys, gap.Epoch)", "part.Keys"}},
+	{"a copier that was no replica", "test/sim/recovery", "TestNoFilterStandsForAReplicaThatNobodyHasPulled", replacement{filterEvidencePath, ".Subtract(past.GetKeysOf(s.id))", ""}},
 	{"the entries of a filter copy", "test/sim/recovery", lostHoldersTest, replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
 	{"the mark of a full filter", "test/sim/recovery", "TestSuccessorsInheritTheMarkOfAFullFilter", replacement{filterPullPath, "filter.MarkFull(reply.FullUntil)", "nil"}},
 	{"the deadlines of a filter copy", "test/sim/recovery", "TestJoinerMergesTheLatestDeadlineOfEachKey", replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},

@@ -24,15 +24,41 @@ func (p pastView) describes(gap coverage.Gap) bool {
 	return hasAny && p.Epoch <= gap.Epoch && gap.Epoch <= p.lastEpoch
 }
 
-// source is what the finished pulls from one disk show.
-type source struct {
-	id          identity.PeerID
+// maxFormerDiskCount bounds the evidence of a server that keeps changing its incarnation.
+const maxFormerDiskCount = 3
+
+// pulledDisk is what the finished pulls from one disk show.
+type pulledDisk struct {
 	incarnation uint64
 	// floor is the highest wire.Source.Floor.
 	floor view.Epoch
-	// pulled is the epochs of which every entry on that disk is durable here, and covered is those that it covers.
-	pulled, covered coverage.Map
-	pullCount       int
+	// pulled is the epochs of which every entry on that disk is durable here.
+	pulled coverage.Map
+}
+
+// source is one server, which counts once however many of its disks were pulled.
+type source struct {
+	id identity.PeerID
+	// pulledDisk is the latest one. The entries of formerDisks are still here after their replacement.
+	pulledDisk
+	formerDisks []pulledDisk
+	// covered is the pulled epochs that one of its disks covers.
+	covered   coverage.Map
+	pullCount int
+}
+
+// findDisk returns the zero value unless the disk of incarnation was pulled. s may be nil.
+func (s *source) findDisk(incarnation uint64) pulledDisk {
+	if s == nil {
+		return pulledDisk{}
+	}
+	if s.incarnation == incarnation {
+		return s.pulledDisk
+	}
+	if index := slices.IndexFunc(s.formerDisks, func(disk pulledDisk) bool { return disk.incarnation == incarnation }); index >= 0 {
+		return s.formerDisks[index]
+	}
+	return pulledDisk{}
 }
 
 // evidence is what the copier has learned since it last had no gap.
@@ -64,12 +90,15 @@ func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled covera
 	e.combinable, e.checkedGaps = nil, nil
 	s := e.findSource(id)
 	if s == nil {
-		s = &source{id: id}
+		s = &source{id: id, pulledDisk: pulledDisk{incarnation: state.Incarnation}}
 		e.sources = append(e.sources, s)
 	}
-	// One server counts once, and the sets of its replies must not grow without bound.
-	if s.incarnation != state.Incarnation || !keyspace.NewOverlay(reconcile.MaxCombinedNodeCount).TryAdd(reconcile.ListCellKeys(slices.Concat(s.covered, state.Coverage))...) {
-		*s = source{id: id, incarnation: state.Incarnation}
+	if s.incarnation != state.Incarnation {
+		s.formerDisks, s.pulledDisk = append(s.formerDisks[:min(len(s.formerDisks), maxFormerDiskCount-1)], s.pulledDisk), pulledDisk{incarnation: state.Incarnation}
+	}
+	// The sets of one server's replies must not grow without bound.
+	if !keyspace.NewOverlay(reconcile.MaxCombinedNodeCount).TryAdd(reconcile.ListCellKeys(slices.Concat(s.covered, state.Coverage))...) {
+		*s = source{id: id, pulledDisk: pulledDisk{incarnation: state.Incarnation}}
 	}
 	s.floor, s.pulled, s.pullCount = max(s.floor, state.Floor), s.pulled.Merge(pulled), s.pullCount+1
 	for _, cell := range pulled {
@@ -98,10 +127,7 @@ func (e *evidence) getCoveredKeys(id identity.PeerID, epoch view.Epoch) keyspace
 
 // getPulledKeys returns the keys for which every entry of member's disk, up to epoch, is durable here.
 func (e *evidence) getPulledKeys(member *view.Member, epoch view.Epoch) keyspace.Set {
-	if s := e.findSource(member.Endpoint.ID); s != nil && s.incarnation == member.Incarnation {
-		return s.pulled.GetKeys(coverage.Interval{Last: epoch})
-	}
-	return keyspace.Set{}
+	return e.findSource(member.Endpoint.ID).findDisk(member.Incarnation).pulled.GetKeys(coverage.Interval{Last: epoch})
 }
 
 // addOwnEpochs counts each source for the epochs of past, up to last, in which it was a replica. It may never have seen that view.
@@ -110,7 +136,7 @@ func (e *evidence) addOwnEpochs(past *view.View, last view.Epoch) {
 		member := &past.Members[i]
 		if keys := e.getPulledKeys(member, last); !keys.IsEmpty() {
 			s := e.findSource(member.Endpoint.ID)
-			s.covered = s.covered.Add(keys.Intersect(past.GetKeys(member)), coverage.Interval{First: max(past.Epoch, s.floor), Last: last})
+			s.covered = s.covered.Add(keys.Intersect(past.GetKeys(member)), coverage.Interval{First: max(past.Epoch, s.findDisk(member.Incarnation).floor), Last: last})
 		}
 	}
 }
@@ -144,6 +170,7 @@ func (e *evidence) selectQuorum(gap coverage.Gap, minCount int) coverage.Map {
 //  3. Every replica of that view is pulled, with its disk of that time, and every present one. This
 //     is for servers that have all restarted, and so cover nothing. They lack an entry only if
 //     all its holders were rolled back, which also loses the record.
+//  4. A source has copied that view's epochs, and so has every entry. It stands for the replicas that are lost since.
 func (c *Copier) computeCoverage(gap coverage.Gap) (added coverage.Map) {
 	if checked := c.evidence.checkedGaps[gap]; checked != nil && checked == c.Member.GetView() {
 		return nil
@@ -163,6 +190,9 @@ func (c *Copier) computeCoverage(gap coverage.Gap) (added coverage.Map) {
 		}
 		if len(added) == 0 {
 			keys := c.selectFullyPulledKeys(c.Member.GetView(), c.selectFullyPulledKeys(past.View, part.Keys, gap.Epoch), gap.Epoch)
+			if keys.IsEmpty() {
+				keys = c.selectKeysWithCopier(past.View, part)
+			}
 			added = added.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch})
 		}
 	}
@@ -184,4 +214,22 @@ func (c *Copier) selectFullyPulledKeys(v *view.View, keys keyspace.Set, epoch vi
 		}
 	}
 	return keys
+}
+
+// selectKeysWithCopier returns the keys of gap for which a source covers the epochs of past without having been a
+// replica. Q disks of past must be pulled too, so that a false report alone hides no entry.
+func (c *Copier) selectKeysWithCopier(past *view.View, gap coverage.Gap) (copiedKeys keyspace.Set) {
+	for _, s := range c.evidence.listCombinable() {
+		copiedKeys = copiedKeys.Union(s.covered.GetKeys(coverage.Interval{First: past.Epoch, Last: gap.Epoch}).Intersect(gap.Keys).Subtract(past.GetKeysOf(s.id)))
+	}
+	if copiedKeys.IsEmpty() {
+		return copiedKeys
+	}
+	pulledKeys := []keyspace.Set{c.Member.GetKeysIn(past)}
+	for i := range past.Members {
+		if keys := c.evidence.getPulledKeys(&past.Members[i], gap.Epoch).Intersect(copiedKeys); !keys.IsEmpty() {
+			pulledKeys = append(pulledKeys, keys.Intersect(past.GetKeys(&past.Members[i])))
+		}
+	}
+	return keyspace.SelectAtLeast(c.Router.Network.GetQuorums().GetFilterSourceQuorum(past.GetReplicaCount()), pulledKeys).Intersect(copiedKeys)
 }
