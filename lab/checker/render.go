@@ -37,6 +37,7 @@ func (r Report) String() string {
 	writeTally(&text, "uncovered losses (all holders destroyed)", r.UncoveredLosses)
 	writeTally(&text, "suspected losses", r.SuspectedLosses)
 	writeTally(&text, "failed calls outside faults", r.FailuresOutsideFaults)
+	writeTally(&text, "of those, lookups of never-announced content", r.UnannouncedFailures)
 	for _, window := range r.Windows {
 		writeTally(&text, fmt.Sprintf("failed lookups in the window %q", window.Name), window.Failures)
 	}

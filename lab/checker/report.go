@@ -44,6 +44,8 @@ type Report struct {
 	SuspectedLosses Tally `json:"suspected_losses"`
 	// FailuresOutsideFaults tallies the calls that did not succeed in OutsideFaults.
 	FailuresOutsideFaults Tally `json:"failures_outside_faults"`
+	// UnannouncedFailures is those of them that looked up never-announced content, which key filters prove absent in a hold.
+	UnannouncedFailures Tally `json:"unannounced_failures"`
 
 	// WholeRun counts every call, and InsideFaults those that overlap an injected
 	// fault or its recovery allowance, or that failed on a key held after such a fault.

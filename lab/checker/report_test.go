@@ -91,6 +91,15 @@ func TestRatesSeparateFaultsAndHolds(t *testing.T) {
 	assertEqual(t, "verdict with a shorter allowance", Check(b.events, WithRecoveryAllowance(3*time.Second)).Passed, false)
 }
 
+func TestFailuresOfNeverAnnouncedContentAreTalliedApart(t *testing.T) {
+	b := newBuilder(serveBoth)
+	b.addAnnounce(10, stored)
+	b.addAbsentFailure(55, 0)
+	b.addLookup(700, v2, history.Unavailable) // every lease has expired
+	report := Check(b.events)
+	assertEqual(t, "failures", []int{report.FailuresOutsideFaults.Count, report.UnannouncedFailures.Count}, []int{2, 1})
+}
+
 func TestRecoveryIgnoresLateTimeoutsAndNeedsASuccess(t *testing.T) {
 	calls := make([]callResult, 2000)
 	for i := range calls {

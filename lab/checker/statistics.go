@@ -61,6 +61,9 @@ func (c *checker) countLookup(call lookup, expected expectation, succeeded, insi
 	rates.AllLookups.addCalls(1, succeeded)
 	if !succeeded && !insideFault {
 		c.report.FailuresOutsideFaults.addExample("%v", call)
+		if c.providers.contents[call.Content] == nil {
+			c.report.UnannouncedFailures.addExample("%v: %s", call, call.Reason)
+		}
 	}
 	for _, summary := range c.listLookupSummaries(call, expected) {
 		summary.Lookups.addCalls(1, succeeded)
