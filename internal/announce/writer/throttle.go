@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -36,8 +35,6 @@ const (
 	MaxStoreSize = 56_000
 	// fullServerMemory is how long short transfers ask for room after a server had none.
 	fullServerMemory = time.Minute
-	// filteredSampleCount is the samples in a row that must be late on a link that has shown itself fast.
-	filteredSampleCount = 3
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
 	rateCheckInterval = time.Second
 )
@@ -51,8 +48,6 @@ type Throttle struct {
 	capacity capacityMeter
 	busy     busyMeter
 	retries  retryPacer
-	// latenesses has those of the latest samples.
-	latenesses [filteredSampleCount]int
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -199,11 +194,6 @@ func (t *Throttle) takeProbedSize(size int) (probedSize int) {
 func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, holdMilliseconds uint32, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
 	lateness := t.meter.measureLateness(server, t.getLinkRoundTrip(sendTime, holdMilliseconds), t.getWindowShare() == minStoreSize)
-	// A queue on the link delays every packet, and a busy core only some.
-	copy(t.latenesses[1:], t.latenesses[:])
-	if t.latenesses[0] = lateness; t.capacity.getSize() >= contendedStoreSize {
-		lateness = slices.Min(t.latenesses[:])
-	}
 	if size > 0 {
 		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {
@@ -250,8 +240,9 @@ func (t *Throttle) halveLimit() {
 // decreaseLimit weighs long delays most on a slow link. On a fast one they come mostly from schedulers.
 func (t *Throttle) decreaseLimit(lateness, size int) {
 	floor := min(t.limit, jitterWindow)
-	if lateness > maxLateness {
-		floor, lateness = minWindow, maxLateness
+	if lateness > maxLateness && t.capacity.getSize() < contendedStoreSize {
+		floor = minWindow
 	}
+	lateness = min(lateness, maxLateness)
 	t.setLimit(max(t.limit-lateness*(size/8+lateness*fixedDecrease*minStoreSize/t.GetStoreSize()), floor))
 }
