@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
@@ -154,32 +152,4 @@ func FuzzSnapshot(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
-}
-
-// BenchmarkChurnEpoch applies epochs with 5 expiries and 5 joins to 60,000
-// members that have a full horizon of such history.
-func BenchmarkChurnEpoch(b *testing.B) {
-	const memberCount, churnCount = 60_000, 5
-	parameters, joinCount := config.NewProductionParameters(), 0
-	r := New(&parameters)
-	applyChurn := func(count int) {
-		changes := Changes{Keyspace: keyspace.BaseVersion}
-		for range count {
-			if joinCount >= memberCount {
-				changes.Expiries = append(changes.Expiries, newTestEndpoint(joinCount-memberCount, 1).ID)
-			}
-			changes.Joins = append(changes.Joins, Join{Endpoint: newTestEndpoint(joinCount, 4100), Incarnation: 1 << 63, Counter: 4000})
-			joinCount++
-		}
-		applyEncoded(b, r, &Entry{Base: r.GetEpoch(), Epoch: r.GetEpoch() + 1000, Changes: []Changes{changes}})
-	}
-	for applyChurn(memberCount); r.GetFloor() == 0; {
-		applyChurn(churnCount)
-	}
-	for b.Loop() {
-		applyChurn(churnCount)
-	}
-	start := time.Now()
-	b.ReportMetric(float64(len(r.Encode()))/1e6, "snapshot-MB")
-	b.ReportMetric(time.Since(start).Seconds(), "snapshot-s")
 }
