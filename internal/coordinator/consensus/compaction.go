@@ -77,7 +77,7 @@ func (n *Node) compactIfDue() error {
 }
 
 func (n *Node) installSnapshot(index uint64, group *raftpb.ConfState, data []byte) error {
-	_, err := n.log.CreateSnapshot(index, group, data)
+	err := n.log.CreateSnapshot(index, group, data)
 	if errors.Is(err, raft.ErrSnapOutOfDate) { // the leader sent a newer one meanwhile
 		return nil
 	}

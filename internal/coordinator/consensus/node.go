@@ -75,7 +75,7 @@ type Node struct {
 	id  uint64
 	raw *raft.RawNode
 	// log mirrors the storage, plus the write in progress.
-	log        *raft.MemoryStorage
+	log        *memoryLog
 	membership *raftpb.ConfState
 
 	appliedIndex, appliedTerm uint64
@@ -118,7 +118,7 @@ func New(config Config) (*Node, error) {
 }
 
 // start replaces the Raft instance and the machine's state with those of raftLog.
-func (n *Node) start(id uint64, raftLog *raft.MemoryStorage) error {
+func (n *Node) start(id uint64, raftLog *memoryLog) error {
 	snapshot, err := raftLog.Snapshot()
 	if err != nil {
 		return err

@@ -76,7 +76,7 @@ func marshalProto(message proto.Message) []byte {
 }
 
 // addTo replays the record on raftLog.
-func (r *record) addTo(raftLog *raft.MemoryStorage) error {
+func (r *record) addTo(raftLog *memoryLog) error {
 	if !raft.IsEmptySnap(r.snapshot) {
 		if err := raftLog.ApplySnapshot(r.snapshot); err != nil {
 			return err
@@ -101,7 +101,7 @@ func (r *record) merge(later *record) {
 	}
 }
 
-func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
+func getLastIndex(raftLog *memoryLog) uint64 {
 	index, _ := raftLog.LastIndex() // never fails
 	return index
 }
@@ -138,7 +138,7 @@ func (n *Node) load() error {
 	if len(records) == 0 {
 		return n.startIncarnation()
 	}
-	raftLog, last := raft.NewMemoryStorage(), record{}
+	raftLog, last := newMemoryLog(), record{}
 	for i, data := range records {
 		last = record{}
 		if err = codec.Decode(data, &last); err == nil {
@@ -224,7 +224,7 @@ func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
 	})
 }
 
-func newCheckpoint(raftLog *raft.MemoryStorage) (r *record, err error) {
+func newCheckpoint(raftLog *memoryLog) (r *record, err error) {
 	r = &record{}
 	if r.hardState, _, err = raftLog.InitialState(); err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ type recovery struct {
 // startIncarnation continues with an empty log under a new Raft id.
 func (n *Node) startIncarnation() error {
 	n.writer.needsCheckpoint = true
-	return n.start(n.drawID(), raft.NewMemoryStorage())
+	return n.start(n.drawID(), newMemoryLog())
 }
 
 func (n *Node) drawID() uint64 {
@@ -216,7 +216,7 @@ func newFirstRecord(voters []uint64, snapshot []byte) *record {
 
 // startGroup continues with the log of first under id, and campaigns.
 func (n *Node) startGroup(id uint64, first *record) error {
-	raftLog := raft.NewMemoryStorage()
+	raftLog := newMemoryLog()
 	if err := first.addTo(raftLog); err != nil {
 		return err
 	}
