@@ -189,6 +189,9 @@ func (m *churnModel) advanceEpoch() {
 	upgraded.Keyspace = upgradedVersion
 	entry.Changes, m.joins, l.proposed = []roster.Changes{changes, upgraded}, nil, nil
 	clear(l.changes)
+	if l.scanTime%modelViewReportInterval == 0 {
+		l.roster.AddViewReports(entry, m.getReportedViewEpoch)
+	}
 	l.roster.RenewHolds(entry, roster.Reports{IsPending: func(_ *roster.Membership, lost *roster.Server) bool {
 		return l.isLossPending(m.getBase(), m.getBase().FindServer(lost.GetEndpoint().ID))
 	}})
@@ -203,6 +206,17 @@ func (m *churnModel) advanceEpoch() {
 	for _, id := range changes.Expiries {
 		delete(l.leases, m.getBase().FindServer(id))
 	}
+}
+
+// modelViewReportInterval spares most epochs the pass over all members. Without any report, a server's listing
+// prefix stays that of its widest region ever, and its crash counts with suspects for which nobody asked it to spread.
+const modelViewReportInterval = 20 * time.Second
+
+func (m *churnModel) getReportedViewEpoch(server *roster.Server) view.Epoch {
+	if held := m.leader.leases[m.getBase().FindServer(server.GetEndpoint().ID)]; held != nil && held != &m.renewed {
+		return held.viewEpoch
+	}
+	return m.getBase().GetViewID(server.GetPosition()).Epoch
 }
 
 // hasMigrated omits the wait for policy timestamps from the short soak, whose time it would double.
