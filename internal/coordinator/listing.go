@@ -14,7 +14,7 @@ import (
 
 // reuseTimePerServer keeps a listing for 50 times as long as it took to build,
 // because anyone may ask for it.
-const reuseTimePerServer = 10 * time.Microsecond
+const reuseTimePerServer = 100 * time.Microsecond
 
 // listing is the leader's description of every present and recently lost server.
 type listing struct {
@@ -48,8 +48,9 @@ func (l *leader) listServers(request *wire.GetServers) *wire.Servers {
 func (l *leader) buildListing() *listing {
 	built, firstLoss := &listing{epoch: l.roster.GetEpoch(), endTime: l.host.Uptime()}, l.roster.GetEpoch()
 	var joinEpochs []view.Epoch
-	isMissing := (&policy.Selection{Servers: getIDs(l.listMissingSources())}).NewMatcher()
-	for server := range l.roster.GetMembership(keyspace.BaseVersion).GetHistoricServers() {
+	missingIDs := getIDs(l.listMissingSources())
+	isMissing := (&policy.Selection{Servers: missingIDs}).NewMatcher()
+	for _, server := range l.roster.GetMembership(keyspace.BaseVersion).ListRecentServers(built.epoch.Subtract(wire.LossWindow), missingIDs) {
 		built.endTime += reuseTimePerServer
 		if !server.IsMember() && !server.IsSuspect() && built.epoch.Since(server.GetRemovalEpoch()) > wire.LossWindow && !isMissing(server.GetEndpoint()) {
 			continue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
 var churnFactor = flag.Int("churn-factor", 1, "BenchmarkChurnEpoch replaces this many times 30% of the servers an hour")
@@ -38,17 +39,20 @@ func BenchmarkChurnEpoch(b *testing.B) {
 	applyChurn(memberCount)
 	var pruneTime time.Duration
 	for r.GetFloor() == 0 {
-		pruneTime = applyChurn(*churnFactor*churnRate)
+		pruneTime = applyChurn(*churnFactor * churnRate)
 	}
 	for b.Loop() {
-		applyChurn(*churnFactor*churnRate)
+		applyChurn(*churnFactor * churnRate)
 	}
 	b.ReportMetric(pruneTime.Seconds(), "prune-s")
+	start := time.Now()
+	r.findQuorumMembers(r.GetMembership(keyspace.BaseVersion), r.GetHorizon(), Reports{})
+	b.ReportMetric(time.Since(start).Seconds(), "hold-end-s")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
-	start := time.Now()
+	start = time.Now()
 	snapshot := r.Encode()
 	b.ReportMetric(time.Since(start).Seconds(), "encode-s")
 	b.ReportMetric(float64(len(snapshot))/1e6, "snapshot-MB")

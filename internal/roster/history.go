@@ -105,12 +105,12 @@ func (m *Membership) prune(floor view.Epoch) {
 			delete(m.spans, prefix)
 		}
 	}
-	m.byPosition.deleteFunc(func(server *Server) bool {
-		isForgotten := server.prune(floor)
-		if isForgotten {
+	for _, server := range m.byChange.takePrunable(floor) {
+		if server.prune(floor) && m.byNumber[server.number] == server {
 			delete(m.byID, server.endpoint.ID)
 			delete(m.byNumber, server.number)
+			delete(m.byChange.suspected, server)
+			m.byPosition.remove(server)
 		}
-		return isForgotten
-	})
+	}
 }

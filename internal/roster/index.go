@@ -29,10 +29,10 @@ func (index *positionIndex) insert(server *Server) {
 	*bucket = slices.Insert(*bucket, i, server)
 }
 
-func (index *positionIndex) deleteFunc(shouldDelete func(*Server) bool) {
-	for i, bucket := range index.buckets {
-		index.buckets[i] = slices.DeleteFunc(bucket, shouldDelete)
-	}
+func (index *positionIndex) remove(server *Server) {
+	bucket := &index.buckets[getBucketIndex(server.position)]
+	i := slices.Index(*bucket, server) // a binary search would miss the cache at each step
+	*bucket = slices.Delete(*bucket, i, i+1)
 }
 
 // scan yields the servers under prefix in ascending order of position.

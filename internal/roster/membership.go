@@ -16,6 +16,7 @@ type Membership struct {
 	byID       map[identity.PeerID]*Server
 	byNumber   map[uint64]*Server
 	byPosition positionIndex
+	byChange   changeIndex
 	lastNumber uint64
 
 	root *Region
@@ -38,6 +39,7 @@ func newMembership(version keyspace.Version) *Membership {
 		version:  version,
 		byID:     map[identity.PeerID]*Server{},
 		byNumber: map[uint64]*Server{},
+		byChange: newChangeIndex(),
 		root:     &Region{},
 		spans:    map[keyspace.Prefix][]span{{}: {{}}},
 		expired:  map[*Server]struct{}{},

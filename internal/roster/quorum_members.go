@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -19,7 +20,7 @@ type quorumMembers struct {
 
 func (r *Roster) findQuorumMembers(m *Membership, horizon view.Epoch, reports Reports) (members quorumMembers) {
 	returnCount := 0
-	for server := range m.GetHistoricServers() {
+	for _, server := range slices.SortedFunc(maps.Keys(m.byChange.suspected), comparePositions) {
 		isUncleared := slices.ContainsFunc(server.listSuspicions(horizon), func(s suspicion) bool { return !s.isCleared })
 		if !isUncleared || !r.hadListingQuorum(m, server, horizon, reports) {
 			continue

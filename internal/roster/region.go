@@ -85,7 +85,7 @@ func buildRegion(prefix keyspace.Prefix, servers []*Server) *Region {
 // publishViews starts a view in each region that changed in epoch.
 func (m *Membership) publishViews(epoch view.Epoch) {
 	for server := range m.touched {
-		if !server.hasChangedIn(epoch) {
+		if m.byChange.addServer(server, epoch); !server.hasChangedIn(epoch) {
 			continue
 		}
 		previous, difference := server.getStatusAt(epoch-1), 0

@@ -106,6 +106,10 @@ func (s *Server) prune(floor view.Epoch) bool {
 			return change.status.isMember && change.status.incarnation == d.incarnation
 		})
 	})
+	return s.isForgettable()
+}
+
+func (s *Server) isForgettable() bool {
 	return len(s.changes) <= 1 && s.getStatus() == status{} && s.expiryEpoch == 0
 }
 

@@ -73,7 +73,11 @@ func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {
 		if m.addServer(server); server.expiryEpoch != 0 {
 			m.expired[server] = struct{}{}
 		}
+		m.byChange.addServer(server, 0)
 	})
+	if c.IsDecoding() {
+		m.byChange.sortChanges()
+	}
 }
 
 func (s *Server) code(c *codec.Codec) {
