@@ -42,32 +42,10 @@ var callMetricPattern = regexp.MustCompile(`(?m)^wayfern_(call\w*_total\{.*reque
 // of an hour earlier. CPU time and bytes are those of all servers until they are idle again, less their
 // idle rates. Bytes include the IPv4 and UDP headers. Durations end when the server is ready.
 func BenchmarkCatchUp(b *testing.B) {
-	b.Setenv("GOMAXPROCS", "2") // more would spin while 21 servers share a few cores
 	schemes := []record.Scheme{v1.Scheme{}, v2.Scheme{}}
 	for b.Loop() {
-		network, err := workspace.NewNetwork()
-		storetest.RequireNoError(b, err)
-		runDevnet := func(subcommand string, arguments ...string) {
-			_, err := network.RunDevnet(b.Context(), subcommand, arguments...)
-			storetest.RequireNoError(b, err)
-		}
-		runDevnet("up", "--servers=20", "--clients=0", "--coordinators=1", "--upgraded=1", "--record-lifetime=48h", "--hold")
-		_, err = network.RunOperatorCommand(b.Context(), "network", "set", "membership_lease=10s", "renew_interval=3s", "epoch_interval=1s",
-			"repair_interval=10m", "refresh_interval=30m", "probe_interval=10s", "request_timeout=3s", "heartbeat_interval=1m")
-		storetest.RequireNoError(b, err)
+		network, history, runDevnet := startFullNetwork(b, schemes, 20, 0)
 		sources := getServers(b, network)
-		file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
-		storetest.RequireNoError(b, err)
-		history := newProductionHistory(file, *catchUpEntryCount, *catchUpProviderCount)
-		runDevnet("down")
-		for _, scheme := range schemes {
-			template := history.writeStore(b, scheme, keyspace.FullSet(), history.present)
-			for _, source := range sources {
-				replaceStore(b, source, scheme, template)
-			}
-		}
-		runDevnet("up", "--ready-timeout=10m")
-		time.Sleep(filterPullDelay)
 
 		join := measureEvent(b, network, func() { runDevnet("add", fmt.Sprint("--servers=", *catchUpJoinerCount), "--ready-timeout=10m") })
 		servers := getServers(b, network)
@@ -106,6 +84,35 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.ReportMetric(comeback.byteCount/1e6, "return-MB")
 		runDevnet("down")
 	}
+}
+
+// startFullNetwork returns an idle network with production timers, whose servers have all records of history.
+func startFullNetwork(b *testing.B, schemes []record.Scheme, serverCount, clientCount int) (network driver.Network, history *productionHistory, runDevnet func(string, ...string)) {
+	b.Setenv("GOMAXPROCS", "2") // more would spin while the servers share a few cores
+	network, err := workspace.NewNetwork()
+	storetest.RequireNoError(b, err)
+	runDevnet = func(subcommand string, arguments ...string) {
+		_, err := network.RunDevnet(b.Context(), subcommand, arguments...)
+		storetest.RequireNoError(b, err)
+	}
+	runDevnet("up", fmt.Sprint("--servers=", serverCount), fmt.Sprint("--clients=", clientCount), "--coordinators=1", "--upgraded=1", "--record-lifetime=48h", "--hold")
+	_, err = network.RunOperatorCommand(b.Context(), "network", "set", "membership_lease=10s", "renew_interval=3s", "epoch_interval=1s",
+		"repair_interval=10m", "refresh_interval=30m", "probe_interval=10s", "request_timeout=3s", "heartbeat_interval=1m")
+	storetest.RequireNoError(b, err)
+	sources := getServers(b, network)
+	file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
+	storetest.RequireNoError(b, err)
+	history = newProductionHistory(file, *catchUpEntryCount, *catchUpProviderCount)
+	runDevnet("down")
+	for _, scheme := range schemes {
+		template := history.writeStore(b, scheme, keyspace.FullSet(), history.present)
+		for _, source := range sources {
+			replaceStore(b, source, scheme, template)
+		}
+	}
+	runDevnet("up", "--ready-timeout=10m")
+	time.Sleep(filterPullDelay)
+	return network, history, runDevnet
 }
 
 // usage is what the running servers of a network have consumed.
