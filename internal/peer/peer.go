@@ -166,6 +166,9 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 		}
 		directory.AddView(member.GetView())
 		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Budget: p.budget.AddKeyspace(), Logger: config.Logger})
+		if version != keyspace.BaseVersion {
+			p.holders[version].ShareLeases(p.holders[keyspace.BaseVersion].Reconciler)
+		}
 	}
 	directory.OnView = func(v *view.View) {
 		if holder := p.holders[v.Keyspace]; holder != nil {

@@ -88,10 +88,23 @@ func (m *Part) Code(c *codec.Codec) {
 }
 
 // Selection asks for the records and leases in the listed parts whose symbols end in these 32 bits.
-type Selection struct{ Selectors []uint32 }
+type Selection struct {
+	Selectors []uint32
+	// ReferenceSalt, if not nil, asks for LeaseReferences in place of the leases of the selected entries.
+	ReferenceSalt *ReferenceSalt
+}
 
 // Code implements codec.Value.
-func (m *Selection) Code(c *codec.Codec) { codec.Words(c, &m.Selectors, MaxSelectorCount) }
+func (m *Selection) Code(c *codec.Codec) {
+	codec.Words(c, &m.Selectors, MaxSelectorCount)
+	codec.Optional(c, &m.ReferenceSalt)
+}
+
+// ReferenceSalt is the salt of the symbols in LeaseReferences.
+type ReferenceSalt struct{ Salt uint64 }
+
+// Code implements codec.Value.
+func (m *ReferenceSalt) Code(c *codec.Codec) { codec.Word(c, &m.Salt) }
 
 // EntryName identifies an entry as store.IndexEntry does.
 type EntryName struct{ Offset, Fingerprint uint64 }
@@ -120,7 +133,7 @@ func (m *Difference) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Sketch)
 }
 
-// LeaseReferences names the leases of a streamed Batch, which has none. The claims of that batch have
+// LeaseReferences names the leases of the entries of a Batch, which omits those. The claims of that batch have
 // a zero provider, and their serials count from the first one of their lease.
 type LeaseReferences struct {
 	Symbols []uint64

@@ -55,9 +55,13 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 	if a.page = a.page[:min(len(a.page), a.pageSize)]; request.Selection != nil {
 		leases, reply.IsTruncated, err = a.readSelected()
 	}
-	if rc.FillDeadlines(a.page); request.IsStream && request.Selection == nil {
+	switch rc.FillDeadlines(a.page); {
+	case request.Selection == nil && request.IsStream:
 		reply.Batch, reply.References = a.stream.finish(a.pageSize)
-	} else {
+	case request.Selection != nil && request.Selection.ReferenceSalt != nil && len(a.page) > 0:
+		reply.Batch = record.NewUnleasedBatch(a.page)
+		reply.Batch.Leases, reply.References = record.CollectLeases(nil, leases...), referToLeases(&reply.Batch, a.page, newNamer(request.Selection.ReferenceSalt.Salt))
+	default:
 		reply.Batch = record.NewUnleasedBatch(a.page)
 		reply.Batch.Leases = record.CollectLeases(a.page, leases...)
 	}

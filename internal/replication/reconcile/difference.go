@@ -104,7 +104,7 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 // checkProgress fails for a reply that would let a server prolong the session without sending records.
 func (r *round) checkProgress(reply *wire.ReconcileReply, pulled *pulledPage) error {
 	sentCount := len(reply.Batch.Entries)
-	if r.form == formSelection {
+	if r.form == formSelection && !pulled.isCut { // countRepeat bounds the cut pages
 		sentCount = 0
 		for _, local := range r.locals {
 			sentCount += len(local.selected) - len(pulled.listAbsent(local.selected))

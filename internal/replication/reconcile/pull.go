@@ -54,15 +54,20 @@ func (p *pulledPage) checkOrder(r *round) error {
 
 // pull stores the records and leases of reply, which answers the listed parts of r, and then runs done.
 func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPage)) {
-	batch, pulled := &reply.Batch, &pulledPage{}
-	switch {
+	switch batch := &reply.Batch; {
 	case !s.CanPull || len(batch.Entries)+len(batch.Leases) == 0:
-		done(pulled)
-		return
+		done(&pulledPage{})
 	case r.form == formStream && len(batch.Entries) > 0:
 		s.pullStreamed(r, reply, done)
-		return
+	case r.form == formSelection && r.newReferenceSalt() != nil && reply.References != nil && len(batch.Entries) > 0:
+		s.pullReferenced(r, reply, done)
+	default:
+		s.pullBatch(r, batch, &pulledPage{}, done)
 	}
+}
+
+// pullBatch is pull for a batch that has the leases of its entries.
+func (s *Session) pullBatch(r *round, batch *record.Batch, pulled *pulledPage, done func(*pulledPage)) {
 	validator := s.NewCopyValidator()
 	s.offload(func() (err error) {
 		if pulled.records, err = validator.ParseCopies(batch); r.form == formSelection {

@@ -33,6 +33,8 @@ type Reconciler struct {
 	traffic     Traffic
 	streams     streams
 	streamTimer *host.Timer
+	// siblings are the server's reconcilers of other keyspaces.
+	siblings []*Reconciler
 	// reconcileLoad is the requests of other servers that wait for the store.
 	reconcileLoad int
 }
@@ -43,6 +45,11 @@ func New(local *replica.Replica) *Reconciler {
 	rc.streamTimer = host.NewTimer(rc.Router, rc.releaseStreams)
 	rc.downloads.window.SetLimit(maxDownloadLoad)
 	return rc
+}
+
+// ShareLeases lets rc and other, which are of one server, use one dictionary. A provider writes the same leases in all keyspaces.
+func (rc *Reconciler) ShareLeases(other *Reconciler) {
+	rc.siblings, other.siblings = append(rc.siblings, other), append(other.siblings, rc)
 }
 
 // SetRecovery is separate from New because recovery itself starts sessions.

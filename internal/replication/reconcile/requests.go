@@ -48,7 +48,7 @@ func (s *Session) sendRound(r *round) {
 		request.Credential = s.credential
 	}
 	if r.form == formSelection {
-		request.Selection = &wire.Selection{}
+		request.Selection = &wire.Selection{ReferenceSalt: r.newReferenceSalt()}
 		for _, local := range r.locals {
 			for _, symbol := range local.selected {
 				request.Selection.Selectors = append(request.Selection.Selectors, uint32(symbol))

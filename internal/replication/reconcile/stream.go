@@ -55,6 +55,9 @@ type streams struct {
 
 // useStreams keeps the state of the streams for another streamStateTimeout.
 func (rc *Reconciler) useStreams() {
+	for _, sibling := range rc.siblings {
+		rc.streams.dictionary = cmp.Or(rc.streams.dictionary, sibling.streams.dictionary)
+	}
 	if rc.streams.dictionary == nil {
 		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]*knownLease{}, requestEnds: map[uint64]time.Duration{}}
 	}
@@ -70,11 +73,13 @@ func (rc *Reconciler) releaseStreams() {
 	}
 }
 
-// streamedPage is a reply to a round of formStream, on its way to the store.
+// streamedPage is a reply with references, on its way to the store.
 type streamedPage struct {
 	session *Session
 	round   *round
 	reply   *wire.ReconcileReply
+	// namer has the salt of the round's dictionary.
+	namer *namer
 	// leases has an element for each symbol of the references, which is nil until it is known.
 	leases []*knownLease
 	// maxWaitEnd is the uptime from which the page fetches even the leases that others are fetching.
@@ -90,21 +95,28 @@ type storingPage struct {
 
 // pullStreamed fetches the unknown leases of reply, and runs done once it has begun to store the entries.
 func (s *Session) pullStreamed(r *round, reply *wire.ReconcileReply, done func(*pulledPage)) {
+	if page := s.newStreamedPage(r, reply, done); page != nil {
+		page.fetchLeases()
+	}
+}
+
+// newStreamedPage ends the session and returns nil if reply is malformed.
+func (s *Session) newStreamedPage(r *round, reply *wire.ReconcileReply, done func(*pulledPage)) *streamedPage {
 	if reply.References == nil || len(reply.References.Indexes) != len(reply.Batch.Entries) || len(reply.References.Symbols) > len(reply.Batch.Entries) {
 		s.proceed(errors.New("the server's lease references do not match its entries"))
-		return
+		return nil
 	}
 	s.useStreams()
-	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]*knownLease, len(reply.References.Symbols)), done: done}
+	page := &streamedPage{session: s, round: r, reply: reply, namer: newNamer(r.dictionary.salt), leases: make([]*knownLease, len(reply.References.Symbols)), done: done}
 	page.maxWaitEnd = s.Router.Uptime() + s.getReleaseDelay()
-	page.fetchLeases()
+	return page
 }
 
 // fetchLeases asks for the next leases that neither the dictionary has nor another page is fetching.
 func (p *streamedPage) fetchLeases() {
 	s, dictionary, now := p.session, p.round.dictionary, p.session.Router.Uptime()
 	fetch := s.newRound()
-	fetch.salt, fetch.namer, fetch.cutoff, fetch.form = p.round.salt, p.round.namer, p.round.cutoff, formSelection
+	fetch.salt, fetch.namer, fetch.cutoff, fetch.form, fetch.dictionary = dictionary.salt, p.namer, p.round.cutoff, formSelection, nil
 	indexes, selected, waitEnd := map[uint64]int{}, []uint64(nil), now
 	for index, symbol := range p.reply.References.Symbols {
 		if p.leases[index] == nil {
@@ -150,7 +162,7 @@ func (p *streamedPage) addLeases(received []*record.Lease, indexes map[uint64]in
 		}
 		for i := range known {
 			lease := &known[i]
-			symbol := p.round.namer.nameLease(&lease.Digest)
+			symbol := p.namer.nameLease(&lease.Digest)
 			if index, isAsked := indexes[symbol]; isAsked && len(lease.Serials) > 0 {
 				p.leases[index] = lease
 				dictionary.add(symbol, lease)
@@ -168,9 +180,9 @@ func (p *streamedPage) addLeases(received []*record.Lease, indexes map[uint64]in
 	})
 }
 
-// getBounds returns the part of the round up to the offset of the last entry.
+// getBounds returns the range of the round's parts, up to the offset of the last entry.
 func (p *streamedPage) getBounds() record.Range {
-	bounds, entries := p.round.parts[0].Range, p.reply.Batch.Entries
+	bounds, entries := record.Range{Lower: p.round.parts[0].Range.Lower, Upper: p.round.parts[len(p.round.parts)-1].Range.Upper}, p.reply.Batch.Entries
 	position, _, err := p.session.Scheme.ParseEntry(p.session.Router.Network.ID, &entries[len(entries)-1])
 	if upTo := record.NewOffsetRange(0, record.GetOffset(position)); err == nil && upTo.Overlaps(bounds) {
 		return bounds.Intersect(upTo)
@@ -186,17 +198,27 @@ func (p *streamedPage) parse() {
 			return
 		}
 	}
+	if p.round.form == formSelection {
+		p.storeSelected(p.resolveClaims(indexes), pulled)
+		return
+	}
 	validator := s.NewCopyValidator()
 	s.offload(func() (err error) {
-		batch := record.Batch{Entries: p.reply.Batch.Entries[:len(indexes)], Deadlines: p.reply.Batch.Deadlines}
-		for i, index := range indexes {
-			claim, lease := &batch.Entries[i].Claim, p.leases[index]
-			claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}
-		}
+		batch := p.resolveClaims(indexes)
 		pulled.records, err = validator.ParseRecords(&batch, func(i int) *record.Lease { return p.leases[indexes[i]].Lease })
 		pulled.page = p.newStorePage(pulled.records)
 		return cmp.Or(err, pulled.checkOrder(p.round))
 	}, func() { p.store(pulled) })
+}
+
+// resolveClaims returns the first entries of the reply, which have the leases at indexes, with their providers and serials.
+func (p *streamedPage) resolveClaims(indexes []int) record.Batch {
+	batch := record.Batch{Entries: p.reply.Batch.Entries[:len(indexes)], Deadlines: p.reply.Batch.Deadlines}
+	for i, index := range indexes {
+		claim, lease := &batch.Entries[i].Claim, p.leases[index]
+		claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}
+	}
+	return batch
 }
 
 // newStorePage returns the page of records, which are the first entries of the reply. It replaces p.leases by those of that page.
