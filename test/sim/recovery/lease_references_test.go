@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -49,20 +50,22 @@ func TestReturnSendsEachLeaseAboutOnce(t *testing.T) {
 
 func TestSelectedEntriesArriveAlthoughTheirLeasesAreRenewedBeforeTheFetch(t *testing.T) {
 	n, returning := newReturnNetwork(t)
-	sources, renewalCount := n.GetServers(), 0
+	source, renewalCount := n.GetServers()[0], 0
+	filterRequests(n.GetServers(), func(_ *simulation.Node, request *wire.Reconcile) bool { return request.IsUrgent })
+	returning.Start()
+	n.Run(time.Second)
 	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
 		if reply, isReply := message.(*wire.ReconcileReply); isReply && reply.References != nil && renewalCount == 0 {
-			for renewalCount = 0; renewalCount < missedProviderCount; renewalCount += 2 {
-				putCopies(n, sources, nil, newSigner(n, renewalCount).newLease(n.Now().Add(simtest.RecordLifetime)))
+			for ; renewalCount < missedProviderCount/2; renewalCount++ {
+				putCopies(n, []*simulation.Node{source}, nil, newSigner(n, 2*renewalCount).newLease(n.Now().Add(simtest.RecordLifetime)))
 			}
 		}
 	}
-	returning.Start()
-	isVerified := n.RunUntil(2*n.Config.MembershipLease, func() bool {
-		return countEntries([]*simulation.Node{returning}) > keptRecordCount && !isWithholding(returning)
-	})
-	if expectEntryCount(n, returning, keptRecordCount+missedProviderCount*missedRecordsPerProvider); !isVerified || renewalCount == 0 {
-		t.Errorf("the server is verified: %t, after %d renewals, expected true and at least one", isVerified, renewalCount/2)
+	session := returning.Peer.GetHolder(simtest.OldVersion).NewPullSession(wire.PurposeCatchUp, source.Endpoint, keyspace.FullSet())
+	session.NeedsSource, session.IsUrgent = true, true // the servers refuse all other sessions
+	outcome := simulation.Await(n.Cluster, session.Start)
+	if expectEntryCount(n, returning, keptRecordCount+missedProviderCount*missedRecordsPerProvider); outcome.Err != nil || renewalCount == 0 {
+		t.Errorf("the session ended with %v after %d renewals, expected no error and at least one", outcome.Err, renewalCount)
 	}
 }
 
