@@ -31,6 +31,23 @@ A relayed call still needs no handshake, and a write is visible to reads before 
 
 No constant was fitted to these runs. Single runs of the clients' first provider differ by up to 20%, as the real runs do among themselves: that median lies between the lookups that need a handshake and those that do not. An fsync is too short to show in this table, and its 0.5 ms is a guess; a synced write of 4 kB took 1.3 ms while the machine was busy.
 
+## After prekeys and intents
+
+The same commands at `6ad50214`, with `--processes 2` on 2 cores of a shared AMD EPYC guest. All six runs passed.
+
+| Median | Real sockets | Simulator | Difference of the means |
+|---|---|---|---|
+| old clients, first provider | 39, 43, 43 | 38, 41, 42 | −3% |
+| old clients, absent | 280, 279, 289 | 293, 275, 292 | +1% |
+| new clients, first provider | 38, 43, 47 | 38, 43, 42 | −4% |
+| new clients, absent | 294, 296, 296 | 293, 293, 303 | 0% |
+| gateways, first provider | 39, 42, 42 | 38, 42, 41 | 0% |
+| gateways, absent | 263, 252, 249 | 269, 254, 248 | +1% |
+| cold clients, first provider | 212, 209, 215 | 206, 207, 208 | −2% |
+| packets, in thousands | 492, 499, 498 | 533, 532, 531 | +7% |
+
+The largest difference in one seed is 11%, for the new clients' first provider.
+
 ## What the model then showed
 
 - [Bug 8](bug-8-lapse-under-overload.md), with the new action `slow_disk`.

@@ -10,7 +10,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 
 compare='bin/wayfern-lab compare lab/scenarios'
-announce="$compare/announce.json --stages catalog,warm_up"
+simulate='bin/wayfern-lab run --simulate lab/scenarios'
 benchmark='-test.run ^$ -test.benchtime 1x -test.bench'
 
 # Each line is a part's name, the cores that it needs, with 4 GiB each, and its command.
@@ -18,22 +18,27 @@ parts="\
 lookup-1         32 $compare/lookup.json --seed 1
 lookup-2         32 $compare/lookup.json --seed 2
 lookup-3         32 $compare/lookup.json --seed 3
+complete          2 $simulate/lookup-complete.json
+cut-links         8 $simulate/cut-links-wide.json
+rack-loss         8 $simulate/rack-loss.json
 upkeep           32 $compare/upkeep.json
-announce         32 $announce,first_announce,reannounce
-gateway          32 bin/gateway --records 10000 --rates 10000
 capacity          8 $compare/capacity.json
+gateway           8 bin/gateway --records 10000 --overhead-rate 0 --burst 0 --duration 6s --rates 30,1000,2000,3000,6000
+idle              8 bin/e2e.test $benchmark Idle
+announce         32 $compare/announce.json
+announce-cpu      8 bin/e2e.test $benchmark Announce
+join              8 bin/e2e.test $benchmark CatchUp
+server            8 bin/e2e.test $benchmark ServerFootprint
+coordinators     32 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
+faults           32 bin/wayfern-lab run lab/scenarios/faults.json
+scale            32 bin/wayfern-lab run lab/scenarios/scale.json
 crash             8 $compare/lookup-crash.json --system wayfern
 flash-crowd       8 $compare/flash-crowd.json --system wayfern
-small-providers   8 $announce,small_announce,small_reannounce
-pacing            8 $announce,pacing --system wayfern
 simulated        32 $compare/lookup-60000.json --simulate
 simulated-sparse 32 $compare/lookup-60000-sparse.json --simulate
-cut-links         8 bin/wayfern-lab run lab/scenarios/cut-links-wide.json --simulate
 old-provider      8 bin/sim-migration.test -test.run OldProviderCosts -test.v -cost-servers 4200 -cost-ids 65536
-coordinators     16 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
 snapshot          8 bin/roster.test $benchmark Churn -test.benchtime 2000x
 census            8 bin/migration.test -test.run ClientShareIsWithinOnePoint -test.v
-server            8 bin/e2e.test $benchmark ServerFootprint
 full-server       8 bin/e2e.test $benchmark SparseKeyspace
 provider          8 bin/node.test $benchmark ProvideStream -ids 5000000"
 

@@ -107,10 +107,12 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 	}
 	if flags.recordPath != "" {
 		data, err := json.Marshal(recording)
+		if err == nil {
+			err = os.WriteFile(flags.recordPath, data, 0o600)
+		}
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(flags.recordPath, data, 0o600)
 	}
 	var peerRun compare.Run
 	if options.PeerWorkerCommand != nil {

@@ -114,3 +114,17 @@ func TestSeedsPrintsAScenarioFile(t *testing.T) {
 		t.Errorf("got %+v and error %v", s, err)
 	}
 }
+
+func TestCompareWritesTheRecordingAndPrintsItsReport(t *testing.T) {
+	scenarioPath, recordingPath := filepath.Join(t.TempDir(), "scenario.json"), filepath.Join(t.TempDir(), "recording.json")
+	if err := os.WriteFile(scenarioPath, []byte(`{"name": "test", "duration": "7s", "coordinators": 1, "ready_timeout": "5m",
+		"cohorts": [{"name": "servers", "role": "server", "count": 9}, {"name": "clients", "role": "client", "count": 1}],
+		"records": [{"name": "catalog", "count": 5, "over": "1s", "timeout": "1m"}],
+		"lookups": [{"cohort": "clients", "rate": 10, "from": "5s", "absent_share": 0.5, "timeout": "1m"}]}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	output, _ := runCommand(t, cli.ExitSuccess, "compare", scenarioPath, "--processes=1", "--json", "--record", recordingPath)
+	if _, err := os.Stat(recordingPath); err != nil || !strings.Contains(string(output), `"clients/not_found"`) {
+		t.Errorf("expected a recording and a report with the lookups, got error %v and\n%s", err, output)
+	}
+}
