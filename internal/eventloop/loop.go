@@ -83,6 +83,7 @@ type Loop struct {
 	lanes   [laneCount]lane
 	// virtualTime is that of the lane that ran last.
 	virtualTime  time.Duration
+	busyTime     time.Duration
 	inlineBudget workqueue.InlineBudget
 	rates        rateLimiter
 	shedder      flow.Shedder
@@ -159,6 +160,13 @@ func (l *Loop) GetStatistics() transport.Statistics {
 
 // GetBundleLoad is that of the outbound transport.
 func (l *Loop) GetBundleLoad() float64 { return l.outbound.GetBundleLoad() }
+
+// GetBusyTime returns the total duration of the callbacks that have ended.
+func (l *Loop) GetBusyTime() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.busyTime
+}
 
 // Done returns a channel that is closed after the last callback has returned.
 func (l *Loop) Done() <-chan struct{} { return l.done }

@@ -99,6 +99,7 @@ func (l *Loop) selectLane() (selected *lane) {
 func (l *Loop) runAndCharge(next *lane, start time.Duration) (end time.Duration) {
 	l.runNext(next, start)
 	end = l.driver.ReadClock()
+	l.busyTime += end - start
 	next.virtualTime += min((end-start)/next.weight+1, maxLaneDebt)
 	return end
 }

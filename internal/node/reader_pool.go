@@ -25,9 +25,9 @@ const (
 	rateInterval = 100 * time.Millisecond
 	// lookupsPerReader is 200 a second, which keep a loop less than a third busy.
 	lookupsPerReader = 20
-	// bundledLookupsPerReader replaces it if each loop then has a bundle load of minBundleLoad. Loops
+	// maxBundlingUtilization replaces it if each loop then has a bundle load of minBundleLoad. Loops
 	// share no socket, so more of them would send more datagrams. See journal/bundles.md.
-	bundledLookupsPerReader, minBundleLoad = 150, 1.4
+	maxBundlingUtilization, minBundleLoad = 0.7, 1.1
 	// maxDefaultReaderCount bounds the sockets and routing tables of a large machine.
 	maxDefaultReaderCount = 32
 	// burstPerReader is the pending lookups that call for another loop.
@@ -79,6 +79,8 @@ type readerPool struct {
 	intervalStart   time.Time
 	intervalCount   int
 	unreportedCount uint64
+	// busyTime is the sum of the loops' at intervalStart.
+	busyTime time.Duration
 }
 
 func newReaderPool(n *Node, c Config) *readerPool {
@@ -184,17 +186,23 @@ func (p *readerPool) selectReader(multihash []byte) *reader {
 	return p.readers[index]
 }
 
-// computeReaderCount takes the lookups of one rateInterval, and the sum of the loops' bundle loads.
-func computeReaderCount(lookupCount int, bundleLoad float64) int {
-	if count := lookupCount/bundledLookupsPerReader + 1; bundleLoad >= minBundleLoad*float64(count) {
+// computeReaderCount takes the lookups of one rateInterval, and the sums of the loops' utilizations and bundle loads.
+func computeReaderCount(lookupCount int, utilization, bundleLoad float64) int {
+	if count := int(utilization/maxBundlingUtilization) + 1; bundleLoad >= minBundleLoad*float64(count) {
 		return count
 	}
 	return lookupCount/lookupsPerReader + 1
 }
 
 func (p *readerPool) finishInterval(elapsed time.Duration) {
+	previousBusyTime := p.busyTime
+	p.busyTime = 0
+	for _, r := range p.readers {
+		p.busyTime += r.process.loop.GetBusyTime()
+	}
+	utilization := float64(p.busyTime-previousBusyTime) / float64(elapsed)
 	bundleLoad := p.node.loop.GetBundleLoad() * float64(min(p.activeCount, len(p.readers)))
-	p.activeCount = max(min(computeReaderCount(p.intervalCount/int(elapsed/rateInterval), bundleLoad), p.maxCount), 1)
+	p.activeCount = max(min(computeReaderCount(p.intervalCount/int(elapsed/rateInterval), utilization, bundleLoad), p.maxCount), 1)
 	p.intervalStart, p.intervalCount = time.Now(), 0
 	if count := p.unreportedCount; count > 0 {
 		p.unreportedCount = 0

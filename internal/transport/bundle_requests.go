@@ -1,51 +1,12 @@
 package transport
 
 import (
-	"math"
 	"net/netip"
 	"sync"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
-
-const (
-	// bundleDelay is the longest wait of a request for others to the same server.
-	bundleDelay = 4 * time.Millisecond
-	// repeatWindowLength is the requests over which repeatEstimator averages: about 25 lookups.
-	repeatWindowLength = 512
-	// minRepeatShare is 1 - 1/e. From it on, bundles halve the datagrams of requests at random times.
-	minRepeatShare = 0.63
-	// maxRepeatPause is the time without a request after which repeatEstimator starts again.
-	maxRepeatPause = 16 * bundleDelay
-)
-
-// repeatEstimator is the smoothed share of requests that follow another of their session within bundleDelay.
-type repeatEstimator struct {
-	share           float64
-	lastRequestTime time.Time
-}
-
-// addRequest takes the time of the session's previous request, and reports whether bundles are worth their delay.
-func (e *repeatEstimator) addRequest(now, previousTime time.Time) (shouldBundle bool) {
-	if now.Sub(e.lastRequestTime) > maxRepeatPause {
-		e.share = 0
-	}
-	if e.share -= e.share / repeatWindowLength; now.Sub(previousTime) < bundleDelay {
-		e.share += 1.0 / repeatWindowLength
-	}
-	e.lastRequestTime = now
-	return e.share >= minRepeatShare
-}
-
-// GetBundleLoad estimates how many calls with CallOptions.MayBundle one server gets during the
-// wait for a bundle. It is proportional to their rate, and requests are bundled from a load of 1.
-func (t *Transport) GetBundleLoad() float64 {
-	t.client.mutex.Lock()
-	defer t.client.mutex.Unlock()
-	return -math.Log(1 - min(t.client.repeats.share, 0.999))
-}
 
 // requestBundler holds requests for at most bundleDelay, and then sends one datagram to each server.
 type requestBundler struct {

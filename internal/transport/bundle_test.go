@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -30,7 +29,7 @@ func runCallsUnderLoad(t *testing.T, client *testPeer, options CallOptions, serv
 	var results []<-chan callResult
 	for index := range callCount * len(servers) {
 		client.client.mutex.Lock()
-		client.client.repeats = repeatEstimator{share: 1, lastRequestTime: time.Now().Add(time.Hour)}
+		client.client.bundlePolicy = bundlePolicy{repeatShare: 1, slowShare: 1, hasSlowRoundTrips: true, lastRequestTime: time.Now().Add(time.Hour)}
 		client.client.mutex.Unlock()
 		payloads = append(payloads, newPayload([]int{20, 90, 20, 90, 700}[index%5], []int{10, 150, 10, 150, 150, 600, 3000}[index%7]))
 		results = append(results, startCall(client.Transport, servers[index%len(servers)].endpoint, payloads[index], options))
@@ -79,29 +78,6 @@ func TestCallsOutlastLostBundlesAndARestart(t *testing.T) {
 	client.conn.setFilter(nil)
 	server = server.restartAt(t, server.Address())
 	checkRequestCount(t, server, runCallsUnderLoad(t, client, CallOptions{MayBundle: true}, server))
-}
-
-func TestRequestsWaitOnlyWhileBundlesHalveTheDatagrams(t *testing.T) {
-	for _, c := range []struct {
-		serverCount, lookupRate int
-		expected                bool
-	}{{40, 250, false}, {40, 1000, true}, {1000, 6000, false}, {60_000, 40_000, false}} {
-		var estimator repeatEstimator
-		random, now, previousTimes, shouldBundle := rand.New(rand.NewPCG(1, 2)), time.Now(), make([]time.Time, c.serverCount), false
-		for range 500 {
-			now = now.Add(time.Duration(random.ExpFloat64() * float64(time.Second) / float64(c.lookupRate)))
-			for first, offset := random.IntN(c.serverCount), 0; offset < 20; offset++ {
-				index := (first + offset) % c.serverCount
-				shouldBundle, previousTimes[index] = estimator.addRequest(now, previousTimes[index]), now
-			}
-		}
-		if shouldBundle != c.expected {
-			t.Errorf("addRequest = %t for %d lookups/s among %d servers, expected %t", shouldBundle, c.lookupRate, c.serverCount, c.expected)
-		}
-		if estimator.addRequest(now.Add(time.Second), now) {
-			t.Error("the first request after a pause of 1 s waits for a bundle")
-		}
-	}
 }
 
 func TestMalformedBundlesAreCounted(t *testing.T) {

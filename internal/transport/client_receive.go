@@ -67,7 +67,10 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 	}
 	isLate := body.timestamp == 0 || body.kind == kindPending
 	c.budget.recordResponse(isLate && call.timeoutCount > 0 && !call.hasResponse && call.options.expectsPromptReply(), workqueue.ReadClock())
-	call.recordResponse(header, body)
+	isFirstResponse := !call.hasResponse
+	if roundTrip := call.recordResponse(header, body); isFirstResponse && call.options.MayBundle {
+		c.bundlePolicy.addRoundTrip(roundTrip - call.bundleWait)
+	}
 	switch body.kind {
 	case kindFragment:
 		return call.addReplyFragment(header.token, body)
@@ -106,9 +109,9 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 }
 
 // recordResponse updates what any response tells about the call and its session.
-func (call *outboundCall) recordResponse(header *packetHeader, body *responseBody) {
+func (call *outboundCall) recordResponse(header *packetHeader, body *responseBody) (sample time.Duration) {
 	session, now := call.session, time.Now()
-	sample := now.Sub(call.startTime) - time.Duration(body.timestamp)*tick
+	sample = now.Sub(call.startTime) - time.Duration(body.timestamp)*tick
 	// A read's sample includes the server's queue, so that polls do not add to an overload.
 	if call.options.Authenticated || body.kind != kindFragment {
 		sample -= time.Duration(body.delay) * tick
@@ -123,6 +126,7 @@ func (call *outboundCall) recordResponse(header *packetHeader, body *responseBod
 		call.unsentFragments = 0
 		session.isProven = session.isProven || call.options.Authenticated && header.token == session.token
 	}
+	return sample
 }
 
 // planRetry selects the next flight of a request of which the server holds received.
