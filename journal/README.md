@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time, and so does a section that came from the manual. The [manual](../README.md#documentation) describes today's product, and [performance](../docs/performance.md) has the current figures.
 
-The [bug index](bugs.md) lists one entry for each bug, with its state.
+The [bug index](bugs.md) lists one entry for each bug, with its state. [Release details](release-details.md) has every change of the second and third releases.
 
 ## Lookups and routing
 
