@@ -139,11 +139,12 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 			held.unconfirmedCount = 0
 		}
 		for _, round := range rounds {
-			if err == nil && slices.Contains(reply.Answered, round.member.GetEndpoint().ID) {
+			switch {
+			case err == nil && slices.Contains(reply.Answered, round.member.GetEndpoint().ID):
 				l.endSpreadRound(round)
-			} else if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
+			case isOutdated || isFailure && failure.Reason == wire.FailureBusy:
 				l.allowRetry(round, server)
-			} else if err == nil {
+			case err == nil:
 				round.isRequested[server], round.isConfirmed[server] = true, true
 			}
 		}

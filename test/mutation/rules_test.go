@@ -48,7 +48,7 @@ var ruleMutations = []ruleMutation{
 	{"the suspects of other regions", "internal/replication/recovery", "TestGapReportsNoSuspectRemovedAmongThreeSuspects", replacement{"internal/replication/recovery/removals.go", "suspectCount >= quorum.MinHolderCount", "suspectCount > quorum.MinHolderCount"}},
 	{"the gaps of copied sources", "test/sim/recovery", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/recovery/copy.go", "sourceCoverage.GetKeys(epochs)", "sourceCoverage.GetKeys(epochs).Union(keyspace.FullSet())"}},
 	{"the spread after a removal", "test/sim/recovery", staggeredTest, replacement{"internal/replication/rebalance/spread.go", "rb.listSpreadTargets(compared)", "nil"}},
-	{"the answers of a late member", "test/sim/recovery", "TestHoldersThatAreCutOffTogetherAfterALateRenewalAreHeld", replacement{"internal/coordinator/spread.go", "l.endSpreadRound(round)\n\t\t\t} else", "continue\n\t\t\t} else"}},
+	{"the answers of a late member", "test/sim/recovery", "TestHoldersThatAreCutOffTogetherAfterALateRenewalAreHeld", replacement{"internal/coordinator/spread.go", "l.endSpreadRound(round)\n\t\t\tcase", "continue\n\t\t\tcase"}},
 	{"the push of waiting replicas", "test/sim/recovery", staggeredTest, replacement{"internal/replication/rebalance/spread.go", "rb.listSpreadTargets(pushed)", "nil"}},
 	{"the incarnation of a copier", "test/sim/recovery", "TestCopyNeedsTheLastListedHolder", replacement{"internal/replication/recovery/copy.go", "!c.recoverer.Member.GetKeysIn(past).IsEmpty()", "true"}},
 	{"urgent copies", "test/sim/recovery", "TestCopyDelayFollowsTheCoveringReplicas", replacement{"internal/replication/recovery/deferral.go", "deferred.keys.Intersect(safeKeys)", "deferred.keys.Intersect(safeKeys.Union(deferred.keys))"}},
