@@ -185,3 +185,19 @@ func TestShedderMarksSlowReadsBeforeItRefusesAny(t *testing.T) {
 		t.Errorf("prompt and slow replies name %d and %d, and the threshold is %d, expected 0, %d and 0", prompt, slow, immediate, Saturated)
 	}
 }
+
+func TestShedderRecoversOnASharedCore(t *testing.T) {
+	var shedder Shedder
+	var now time.Duration
+	for _, phase := range []struct {
+		end, delay        time.Duration
+		isRefusalExpected bool
+	}{{10 * time.Second, 5 * targetDelay, true}, {12 * time.Second, targetDelay / 3, false}} {
+		for ; now < phase.end; now += 10 * time.Millisecond {
+			shedder.AddSample(phase.delay, now)
+		}
+		if lasting, _ := shedder.GetThresholds(0, now); (lasting > 0) != phase.isRefusalExpected {
+			t.Errorf("after delays of %v until %v the threshold is %d, expected refusals: %t", phase.delay, now, lasting, phase.isRefusalExpected)
+		}
+	}
+}

@@ -16,6 +16,10 @@ const (
 	maxDelayRatio = 3
 	// recoveryFactor raises the admitted share for each interval without a queue.
 	recoveryFactor = 1.5
+	// After minCalmIntervalCount intervals in a row below half of targetDelay, calmRecoveryFactor applies
+	// instead. On shared cores the delay of a calm server can stay above that of an empty queue.
+	minCalmIntervalCount = 3
+	calmRecoveryFactor   = 3
 	// minShedSampleCount is the reads of an interval below which refusing some gains nothing.
 	minShedSampleCount = 3
 	// While other work is pending for over maxOtherShare of the time, fewer reads than
@@ -47,6 +51,8 @@ type Shedder struct {
 	previousRatio float64
 	// lateIntervalCount is the latest intervals in a row that were above the target.
 	lateIntervalCount int
+	// calmIntervalCount is those that were below half of it.
+	calmIntervalCount int
 	// otherTime is the interval's sum of AddOtherWork, and otherShare its smoothed share.
 	otherTime  time.Duration
 	otherShare float64
@@ -157,8 +163,13 @@ func (s *Shedder) advance(now time.Duration) {
 	if s.lateIntervalCount++; ratio <= 1 {
 		s.lateIntervalCount = 0
 	}
+	if s.calmIntervalCount += int(elapsed / shedInterval); ratio >= 0.5 {
+		s.calmIntervalCount = 0
+	}
 	factor := 1 + shedGain*(1-min(ratio, maxDelayRatio))
 	switch {
+	case s.calmIntervalCount >= minCalmIntervalCount:
+		factor = math.Pow(calmRecoveryFactor, float64(min(int(elapsed/shedInterval), s.calmIntervalCount-minCalmIntervalCount+1)))
 	case ratio < 1.0/8:
 		factor = math.Pow(recoveryFactor, float64(elapsed/shedInterval))
 	case s.refusedShare == 0 && s.lateIntervalCount < minLateIntervalCount, ratio > 1 && ratio < 0.9*s.previousRatio:

@@ -112,7 +112,7 @@ func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
-	if l.servedCount == 0 && l.isOverloadConfirmed() && l.Router.IsBackingOff() {
+	if l.servedCount == 0 && l.isOverloadConfirmed() && l.Router.IsBackingOff() && !l.Router.IsAwaitingAdmission() {
 		l.shedReason = networkOverloadReason
 		l.timer.Expedite()
 		return

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -31,11 +32,19 @@ func (reports *overloadReports) add(server identity.PeerID, now time.Duration) {
 	*reports = append(slices.Delete(others, 0, max(len(others)+1-quorum.MinHolderCount, 0)), overloadReport{server, now})
 }
 
-// IsOverloadConfirmed reports whether several servers have lately reported a lasting overload,
-// and no query since the first of those has had a prompt reply.
+// IsOverloadConfirmed reports whether several servers have lately reported a lasting overload, and no query
+// since the first of those has had a prompt reply. One report is enough once no server has served a
+// refusable query for flow.OverloadDelay, which a faulty one cannot cause: most others are too busy to refuse.
 func (r *Router) IsOverloadConfirmed() bool {
-	reports := r.overloadReports
-	return len(reports) == quorum.MinHolderCount && r.Uptime()-reports[0].receiveTime < overloadMemory && !r.HasPromptReplySince(reports[0].receiveTime)
+	count := quorum.MinHolderCount
+	if r.admissions.getAge() >= flow.OverloadDelay {
+		count = 1
+	}
+	if len(r.overloadReports) < count {
+		return false
+	}
+	firstTime := r.overloadReports[len(r.overloadReports)-count].receiveTime
+	return r.Uptime()-firstTime < overloadMemory && !r.HasPromptReplySince(firstTime)
 }
 
 // recordRefusal follows a FailureBusy of server, whose threshold is 0 for a full queue or a rate limit.
@@ -45,6 +54,9 @@ func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure) 
 	}
 	if failure.IsLasting {
 		r.overloadReports.add(server.ID, r.Uptime())
+	}
+	if r.IsOverloadConfirmed() {
+		r.postponeUpkeep()
 	}
 	r.Limiter.AddRefusal(failure.Threshold)
 	r.upkeep.pacer.AddRefusal(r.Uptime())
@@ -67,9 +79,16 @@ func (a *admissionRun) addQuery(now time.Duration) {
 	a.firstSendTime, a.lastSendTime = cmp.Or(a.firstSendTime, now), now
 }
 
+func (a *admissionRun) getAge() time.Duration { return a.lastSendTime - a.firstSendTime }
+
 // IsBackingOff reports whether a peer with few lookups must not send a refusable query now. A refusal
 // costs about as much as an answer, so it doubles the time between those queries, as a silent peer does.
 func (r *Router) IsBackingOff() bool {
-	age := r.admissions.lastSendTime - r.admissions.firstSendTime
+	age := r.admissions.getAge()
 	return age >= minBackoffAge && r.Uptime() < r.admissions.lastSendTime+min(age, r.Network.RequestTimeout) && r.HasOverloadSigns() && r.Limiter.IsAtMinimum()
+}
+
+// IsAwaitingAdmission reports whether the last refusable query may still get a prompt reply, which would end the backoff.
+func (r *Router) IsAwaitingAdmission() bool {
+	return r.overloadSignTime < r.admissions.lastSendTime && r.Uptime()-r.admissions.lastSendTime < r.latencies.minimum+flow.PromptDelay
 }

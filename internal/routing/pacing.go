@@ -14,6 +14,9 @@ const (
 	// lateTimeoutDivisor gives the share of a request timeout from which any reply is
 	// late. A first contact has no lowest round trip to compare with.
 	lateTimeoutDivisor = 4
+	// A client's upkeep resumes from minUpkeepPause after a confirmed overload on, at a random time within upkeepPauseSpread.
+	minUpkeepPause    = 10 * time.Second
+	upkeepPauseSpread = time.Minute
 )
 
 // upkeepQueue holds the queries of probes, fills and refreshes while replies are late.
@@ -23,7 +26,9 @@ type upkeepQueue struct {
 	// tasks send one query each. The last runs first, since it rests on the newest information.
 	tasks    []func()
 	sendTime time.Duration
-	timer    *host.Timer
+	// resumeTime ends the pause of postponeUpkeep.
+	resumeTime time.Duration
+	timer      *host.Timer
 }
 
 // submitUpkeep runs send, which sends one query, once the pacer allows it. That may be before it returns.
@@ -38,7 +43,7 @@ func (r *Router) runUpkeep() {
 		maxInterval /= serverPaceFactor
 	}
 	for len(q.tasks) > 0 {
-		if delay := q.sendTime + q.pacer.GetInterval(maxInterval) - r.Uptime(); delay > 0 {
+		if delay := max(q.sendTime+q.pacer.GetInterval(maxInterval), q.resumeTime) - r.Uptime(); delay > 0 {
 			q.timer.Schedule(delay)
 			return
 		}
@@ -46,6 +51,14 @@ func (r *Router) runUpkeep() {
 		send := q.tasks[last]
 		q.tasks[last], q.tasks, q.sendTime = nil, q.tasks[:last], r.Uptime()
 		send()
+	}
+}
+
+// postponeUpkeep follows a refusal in a confirmed overload. That has cost all clients some contacts,
+// and if they replaced those as soon as it ended, they would prolong it.
+func (r *Router) postponeUpkeep() {
+	if !r.isServer() && r.IsReady() {
+		r.upkeep.resumeTime = r.Uptime() + minUpkeepPause + time.Duration(r.Random().Int64N(int64(upkeepPauseSpread)))
 	}
 }
 

@@ -2,15 +2,18 @@ package lookup_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
 
@@ -84,5 +87,70 @@ func TestTimeoutsAfterARefusalCostNoContactAndNoProbe(t *testing.T) {
 	if liveCount := len(router.GetLiveContacts(simtest.OldVersion, keyspace.Prefix{})); liveCount != len(contacts) || result.RequestCount+extraCount > 2*quorum.MinHolderCount {
 		t.Errorf("%d of %d contacts are live after %d reads and %d other requests, expected all after at most %d",
 			liveCount, len(contacts), result.RequestCount, extraCount, 2*quorum.MinHolderCount)
+	}
+}
+
+// Such lookups would otherwise last for their whole timeouts, and prolong the overload by as much.
+func TestOneLastingRefusalEndsALookupThatNoServerServes(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.UseProductionLeases)
+	reader, hasRefused := n.OldClient, false
+	n.ExpectAbsent(n.NewContents(3), reader)
+	simtest.InterceptRequests(n.GetServers(), func(caller host.Caller, request wire.Message, send func(wire.Message)) bool {
+		if caller.Address != reader.Endpoint.Address || wire.GetPriority(request) == 0 {
+			return false
+		}
+		if !hasRefused {
+			hasRefused = true
+			send(newLastingRefusal())
+		}
+		return true
+	})
+	startTime := n.Elapsed()
+	n.ExpectOutcome(reader, n.NewContents(1)[0], lookup.Unavailable)
+	if duration, maxDuration := n.Elapsed()-startTime, flow.OverloadDelay+3*n.Config.RequestTimeout/2; duration < flow.OverloadDelay || duration > maxDuration {
+		t.Errorf("the lookup ended after %v, expected %v to %v", duration, flow.OverloadDelay, maxDuration)
+	}
+}
+
+// confirmOverload has all servers refuse the reader's queries for 10 s, during which it makes lookups.
+func confirmOverload(n *simtest.Network, reader *simulation.Node) {
+	n.T.Helper()
+	n.ExpectAbsent(n.NewContents(3), reader)
+	endTime := n.Elapsed() + 10*time.Second
+	stallQueries(n, reader, endTime-n.Elapsed(), newLastingRefusal())
+	for range 2 {
+		n.ExpectOutcome(reader, n.NewContents(1)[0], lookup.Unavailable)
+		n.Run(4 * time.Second)
+	}
+	n.Run(endTime - n.Elapsed())
+}
+
+func TestSimultaneousLookupsAfterAnOverloadAreBothAnswered(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.UseProductionTimers)
+	confirmOverload(n, n.OldClient)
+	var outcomes []lookup.Outcome
+	for _, content := range n.NewContents(2) {
+		n.OldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { outcomes = append(outcomes, result.Outcome) })
+	}
+	if n.Run(lookup.DefaultTimeout); !slices.Equal(outcomes, []lookup.Outcome{lookup.NotFound, lookup.NotFound}) {
+		t.Errorf("the outcomes are %v, expected %s twice", outcomes, lookup.NotFound)
+	}
+}
+
+func TestClientPostponesItsUpkeepAfterAnOverload(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.UseProductionTimers)
+	reader, queryCount := n.OldClient, 0
+	confirmOverload(n, reader)
+	n.ExpectAbsent(n.NewContents(3), reader)
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if from == reader.Endpoint && wire.GetPurpose(message) == wire.PurposeWalk {
+			queryCount++
+		}
+	}
+	reader.Peer.Router.Reseed(simtest.OldVersion)
+	n.Run(5 * time.Second)
+	earlyCount := queryCount
+	if n.Run(70 * time.Second); earlyCount > 0 || queryCount == 0 {
+		t.Errorf("the client sent %d queries for its table within 5 s and %d within 75 s, expected none and then some", earlyCount, queryCount)
 	}
 }
