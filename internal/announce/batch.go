@@ -56,10 +56,7 @@ func (b batch) split(serial uint64) (lower, upper batch) {
 
 // writeOptions says how a batch is written.
 type writeOptions struct {
-	// isRenewal means that holders may have the records already.
-	isRenewal bool
-	// sendsOnlyLeases and ignoresDigests are as in writer.Write.
-	sendsOnlyLeases, ignoresDigests bool
+	mode writer.Mode
 	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
 	// isReplacement marks the announce of announceReplacements, which no other follows.
@@ -76,7 +73,7 @@ type writeOptions struct {
 
 // newLeaseOptions makes a write extend the records that holders have, whichever those are.
 func (p *Provider) newLeaseOptions() writeOptions {
-	return writeOptions{isRenewal: true, sendsOnlyLeases: true, ignoresDigests: true, timeout: p.getRetryTimeout()}
+	return writeOptions{mode: writer.ModeExtend, timeout: p.getRetryTimeout()}
 }
 
 // write stores a batch in one keyspace. The result has one placement per item,
@@ -129,7 +126,7 @@ func (p *Provider) prepareWrite(version keyspace.Version, b batch, options write
 	}, func() {
 		done(&writer.Write{
 			Router: p.Router, Keyspace: version, Records: records, Leases: b.leases, Placements: placements, Sign: sign,
-			IsRenewal: options.isRenewal, SendsOnlyLeases: options.sendsOnlyLeases, IgnoresDigests: options.ignoresDigests, IsBestEffort: !p.isRequired(version),
+			Mode: options.mode, IsBestEffort: !p.isRequired(version),
 			IsBackground: options.isBackground, OnMostlySent: options.onMostlySent, Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, TransferDeadline: options.transferDeadline,
 			IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			IsExpired: func() bool { return earliestExpiry <= p.getNow().UnixMilli() },
@@ -140,13 +137,13 @@ func (p *Provider) prepareWrite(version keyspace.Version, b batch, options write
 // startWrite is write for items that have their conversion, if they need one.
 func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []writer.Placement, done func(hasPushed bool)) {
 	isOutdated := p.newOutdatedCheck(b)
-	if !options.ignoresDigests { // an expired lease confirms nothing
+	if options.mode != writer.ModeExtend { // an expired lease confirms nothing
 		now := p.getNow().UnixMilli()
 		expiry, _ := getExpiryRange(slices.DeleteFunc(slices.Clone(b.leases), func(lease *record.Lease) bool { return lease.Expiry <= now }))
 		p.limitExpiries(version, expiry)
 	}
 	p.prepareWrite(version, b, options, placements, func(w *writer.Write) {
-		if !options.ignoresDigests { // withdrawn ids must get no later expiry
+		if options.mode != writer.ModeExtend { // withdrawn ids must get no later expiry
 			if replacer := p.newLateLeaseReplacer(version, b.leases); replacer != nil {
 				w.OnServer = replacer.checkServer
 			}
@@ -162,7 +159,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			if w.IsExpired() {
 				w.Refusal = cmp.Or(w.Refusal, errLeaseExpired)
 			}
-			if !options.sendsOnlyLeases {
+			if !options.mode.SendsOnlyLeases() {
 				p.noteWriteEnd(version, placements, cmp.Or(w.Refusal, w.SuspectsError))
 			}
 			done(w.HasPushed)
@@ -205,7 +202,7 @@ func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Resu
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		setLeases := func(written []*record.Lease) { leases[version] = record.NewLeaseIndex(written) }
 		setLeases(b.leases)
-		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, isBackground: options.isBackground, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
+		placements[version] = p.write(version, b, writeOptions{mode: writer.SelectMode(options.mode.IsRenewal() || isRepeat), isBackground: options.isBackground, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
 	}
 	a.done = func() {
 		results := make([]Result, len(b.items))
@@ -242,7 +239,7 @@ func (p *Provider) announceProvided(multihashes [][]byte, options writeOptions, 
 	var serials []uint64
 	p.editCatalog(func(e *edit) (err error) {
 		if serials, err = p.Catalog.Get(multihashes); err == nil {
-			b, err = p.leaseItems(e, multihashes, serials, options.isRenewal)
+			b, err = p.leaseItems(e, multihashes, serials, options.mode.IsRenewal())
 		}
 		return err
 	}, func(err error) {

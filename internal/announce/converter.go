@@ -136,7 +136,7 @@ func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration
 
 // loadOrConvert is convertAndSave. For ids that may have been written before, it first takes the saved conversions.
 func (c *converter) loadOrConvert(items []store.Provided, options writeOptions, done func(error)) {
-	if !options.isRenewal {
+	if !options.mode.IsRenewal() {
 		c.convertAndSave(items, options.timeout, done)
 		return
 	}

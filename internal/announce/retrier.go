@@ -182,7 +182,7 @@ func (r *retrier) sendSerialRows(rows []*backlog.Row, done func()) {
 			finish(err)
 			return
 		}
-		options := writeOptions{isRenewal: len(list.items) > writer.MaxBlindRepeatCount, isBackground: true, timeout: p.getRetryTimeout()}
+		options := writeOptions{mode: writer.SelectMode(len(list.items) > writer.MaxBlindRepeatCount), isBackground: true, timeout: p.getRetryTimeout()}
 		p.announceAndRetry(list.items, options, func(store.Provided, Result) {}, finish)
 	})
 }

@@ -328,7 +328,7 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		return
 	}
 	stallTimeout := r.getStallTimeout(getFraction(loaded.first, loaded.last))
-	options := writeOptions{isRenewal: true, timeout: min(stallTimeout, DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
+	options := writeOptions{mode: writer.ModeRenew, timeout: min(stallTimeout, DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
 	// The leases precede a transfer. The backlog, for which no page waits, sends what is unconfirmed by this deadline.
 	options.transferDeadline = p.Router.Uptime() + options.spread + stallTimeout
 	r.writePage(loaded.batch, options, func(parts []pagePart) {
@@ -354,7 +354,9 @@ func (r *rotation) writePage(b batch, options writeOptions, done func([]pagePart
 	}
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
 		partOptions := options
-		partOptions.sendsOnlyLeases = index > 0
+		if index > 0 {
+			partOptions.mode = writer.ModeCompare
+		}
 		parts[index].placements = r.provider.write(r.version, parts[index].batch, partOptions, func(hasPartPushed bool) {
 			hasPushed = hasPushed || hasPartPushed
 			finish()

@@ -84,7 +84,7 @@ func (p *Provider) extendStoredSerials(w *writer.Write, b batch, done func()) {
 	_, expiry := getExpiryRange(b.leases)
 	for index := 0; index < len(b.items) && len(p.storedSerials) > 0; index++ {
 		item := b.items[index]
-		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists && (w.SendsOnlyLeases || !w.Placements[index].IsConfirmed) {
+		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists && (w.Mode.SendsOnlyLeases() || !w.Placements[index].IsConfirmed) {
 			item.Serial, stored.expiry = stored.serial, expiry
 			p.storedSerials.add(stored)
 			extended.items, indexes, serials = append(extended.items, item), append(indexes, index), append(serials, item.Serial)

@@ -111,7 +111,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 			}
 			offsets.Last = loaded.last
 			load := max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1)
-			options := writeOptions{isRenewal: isRenewal, isBackground: s.isBackground, timeout: s.timeout}
+			options := writeOptions{mode: writer.SelectMode(isRenewal), isBackground: s.isBackground, timeout: s.timeout}
 			slots.Add(load, func(releaseSlot func()) { options.onMostlySent = releaseSlot })
 			pages.Add(load, func(finishPage func()) {
 				var placements []writer.Placement

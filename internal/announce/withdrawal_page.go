@@ -95,9 +95,9 @@ func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, isEnable
 			done()
 			return
 		}
-		options := writeOptions{isRenewal: true, timeout: p.getRetryTimeout()}
+		options := writeOptions{mode: writer.ModeRenew, timeout: p.getRetryTimeout()}
 		if version == keyspace.BaseVersion {
-			options.sendsOnlyLeases, options.ignoresDigests = true, true
+			options.mode = writer.ModeExtend
 		}
 		placements := make([]writer.Placement, len(r.items))
 		p.prepareWrite(version, b, options, placements, func(w *writer.Write) {

@@ -35,7 +35,7 @@ type cell struct {
 	fullKeyIndexes []int
 	tally          confirm.Tally
 	isConfirmed    bool
-	// leaseTally counts the replies to a write with sendsOnlyLeases, whatever their digests.
+	// leaseTally counts the replies to a write that sends only leases, whatever their digests.
 	leaseTally confirm.Tally
 }
 
@@ -217,7 +217,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		var equal, different []*cell
 		for _, c := range share {
 			// Without a view there is nothing to compare, and the leases were the point.
-			if a.write.IgnoresDigests || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
+			if a.write.Mode == ModeExtend || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
 				equal = append(equal, c)
 			} else if !e.hasRegionBounds {
 				different = append(different, c)
@@ -228,10 +228,10 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		if e.hasShortDeadline {
 			blindReceipt = wire.Receipt{}
 		}
-		if a.write.IgnoresDigests {
+		if a.write.Mode == ModeExtend {
 			receipt = blindReceipt
 		}
-		if a.addReceipt(equal, receipt); a.write.SendsOnlyLeases {
+		if a.addReceipt(equal, receipt); a.write.Mode.SendsOnlyLeases() {
 			a.addLeaseReceipt(share, blindReceipt)
 		}
 		// The transfer settles the server by this receipt, and later attempts then count it for all its cells.

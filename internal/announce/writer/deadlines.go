@@ -62,7 +62,7 @@ func (a *regionAttempt) requestDeadlines(done func()) {
 // have. A renewal has sent its leases already, and a provider's rotation does so for a large write.
 func (a *regionAttempt) sendLeasesAhead(servers []identity.Endpoint) {
 	w := a.write
-	if w.IsRenewal || a.number > 1 || len(a.indexes) > MaxBlindRepeatCount || len(w.Leases) == 0 || len(w.Leases) > wire.MaxExtendLeaseCount {
+	if w.Mode.IsRenewal() || a.number > 1 || len(a.indexes) > MaxBlindRepeatCount || len(w.Leases) == 0 || len(w.Leases) > wire.MaxExtendLeaseCount {
 		return
 	}
 	ahead := round{sender: a.sender, position: a.position, view: a.view, onReply: func() {}}

@@ -40,7 +40,7 @@ func (w *Write) compareRanges(indexes []int, done func()) {
 	ranges := slices.Collect(slices.Chunk(indexes, max(len(indexes)/comparedRangeCount+1, minPartSize)))
 	host.ForEach(len(ranges), RegionConcurrency, func(index int, finish func()) {
 		comparison := *w // shares the placements, and makes one attempt
-		comparison.SendsOnlyLeases, comparison.Timeout, comparison.deadline, comparison.Spread = true, 0, 0, 0
+		comparison.Mode, comparison.Timeout, comparison.deadline, comparison.Spread = ModeCompare, 0, 0, 0
 		comparison.sweep(ranges[index], &regionAttempt{}, finish)
 	}, done)
 }

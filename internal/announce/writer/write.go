@@ -48,7 +48,7 @@ type Placement struct {
 	IsConfirmed bool
 	// IsWithdrawn means that a server has shown the provider's withdrawal of the record. The other fields are then zero.
 	IsWithdrawn bool
-	// IsExtended means that a write with SendsOnlyLeases was acknowledged by a quorum that has 3 holders of any confirmed record.
+	// IsExtended means that a write that sends only leases was acknowledged by a quorum that has 3 holders of any confirmed record.
 	IsExtended bool
 }
 
@@ -67,12 +67,7 @@ type Write struct {
 	Timeout time.Duration
 	// Leases is those of Records. It lets a retry compare digests first.
 	Leases []*record.Lease
-	// IsRenewal compares digests from the start, since holders should have the records.
-	IsRenewal bool
-	// SendsOnlyLeases ends a renewal instead of sending the records that holders lack.
-	SendsOnlyLeases bool
-	// IgnoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
-	IgnoresDigests bool
+	Mode   Mode
 	// TransferDeadline, if not 0, is the uptime at which a running transfer is stopped. Each gets at least a request timeout.
 	TransferDeadline time.Duration
 	// HasFullKey marks the indexes of the records that holders have under the serial of a stored claim.
@@ -122,7 +117,7 @@ func (w *Write) getPurpose() wire.Purpose {
 	if w.Credential != nil {
 		return wire.PurposeSample
 	}
-	if w.IsRenewal {
+	if w.Mode.IsRenewal() {
 		return wire.PurposeRenewal
 	}
 	return wire.PurposeAnnounce
@@ -219,7 +214,7 @@ func (w *Write) endLingering() {
 // shouldYield reports whether the write leaves its remaining regions to the provider's next lap, which
 // is paced. It omits whole regions, since repair would complete a partial write at a higher cost.
 func (w *Write) shouldYield() bool {
-	return w.IsBestEffort && (w.IsBackground || !w.IsRenewal && len(w.Records) > MaxUrgentCount) && w.Throttle.busy.isOverloaded(w.Router.Uptime())
+	return w.IsBestEffort && (w.IsBackground || !w.Mode.IsRenewal() && len(w.Records) > MaxUrgentCount) && w.Throttle.busy.isOverloaded(w.Router.Uptime())
 }
 
 // resolve finds the servers of position. A write to the base keyspace checks the
@@ -232,7 +227,7 @@ func (w *Write) resolve(position keyspace.Position, done func(*view.View, []iden
 		return
 	}
 	w.Router.Policy.Check(func(isChecked bool) {
-		if isChecked || w.IsRenewal {
+		if isChecked || w.Mode.IsRenewal() {
 			w.findServers(position, done)
 		} else {
 			w.Refusal = errPolicyUnchecked
@@ -282,11 +277,11 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a.onWithdrawals, a.onRemainingClaims = w.addWithdrawals, w.OnRemainingClaims
 	a.onHalfFinished = onHalfFinished
 	a.onRefusal = func(err error) { w.Refusal = err }
-	isKnownEmpty := previous.hasDifference && !previous.canPush && !previous.hasHolder && !w.IgnoresDigests
-	if (w.IsRenewal || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount && !isKnownEmpty {
-		a.leases, a.canPush = w.Leases, !w.IsRenewal || previous.hasDifference
+	isKnownEmpty := previous.hasDifference && !previous.canPush && !previous.hasHolder && w.Mode != ModeExtend
+	if (w.Mode.IsRenewal() || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount && !isKnownEmpty {
+		a.leases, a.canPush = w.Leases, !w.Mode.IsRenewal() || previous.hasDifference
 	}
-	if w.IgnoresDigests && a.canPush { // no request has room for the leases
+	if w.Mode == ModeExtend && a.canPush { // no request has room for the leases
 		w.Router.AfterFunc(0, done)
 		return
 	}
@@ -345,7 +340,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
 	a.revalidate(a.isAcknowledged)
 	switch {
-	case len(remaining) == 0 || a.hasDifference && w.SendsOnlyLeases || a.hasTransferTimedOut:
+	case len(remaining) == 0 || a.hasDifference && w.Mode.SendsOnlyLeases() || a.hasTransferTimedOut:
 		done()
 	case a.hasDifference && !a.canPush && w.shouldCompareRanges(min(a.maxStoredCount, len(remaining))):
 		w.compareRanges(remaining, func() { w.sweep(slices.DeleteFunc(remaining, isFinished), a, done) })

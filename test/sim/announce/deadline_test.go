@@ -139,7 +139,7 @@ func TestWriteOfLeasesAloneIsNotConfirmedBeyondTheDeadline(t *testing.T) {
 	putWithoutIntent(n, r, n.GetServers()...)
 	write := &writer.Write{
 		Router: router, Keyspace: simtest.OldVersion, Records: []record.Record{r}, Leases: []*record.Lease{r.Lease}, Placements: make([]writer.Placement, 1),
-		IsRenewal: true, SendsOnlyLeases: true, IgnoresDigests: true, Timeout: 5 * time.Second, Throttle: writer.NewThrottle(router, func() int { return 0 }),
+		Mode: writer.ModeExtend, Timeout: 5 * time.Second, Throttle: writer.NewThrottle(router, func() int { return 0 }),
 		IsEnabled: func() bool { return true }, IsExpired: func() bool { return false },
 	}
 	simulation.Await(n.Cluster, func(done func(bool)) { write.Start(func() { done(true) }) })
