@@ -20,7 +20,9 @@ func (r Report) String() string {
 		verdict, r.ViolationCount, r.WrongAnswerCount, r.LookupCount, r.AbortedLookupCount, r.EventCount)
 	fmt.Fprintf(&text, "whole run: %v of lookups answered correctly, %v of announces STORED\n", r.WholeRun.AllLookups, r.WholeRun.Announces)
 	if r.UnfinishedIDCount > 0 {
-		fmt.Fprintf(&text, "unfinished: %d more ids had no result when the run ended\n", r.UnfinishedIDCount)
+		offered := r.WholeRun.Announces
+		offered.addCalls(r.UnfinishedIDCount, false)
+		fmt.Fprintf(&text, "unfinished: %d more ids had no result when the run ended, so %v of all ids are STORED\n", r.UnfinishedIDCount, offered)
 	}
 	for _, target := range r.MissedTargets {
 		fmt.Fprintf(&text, "missed target: %s\n", target)

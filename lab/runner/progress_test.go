@@ -1,7 +1,9 @@
 package runner_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,5 +39,8 @@ func TestReportCountsTheBackgroundIDsWithoutAResult(t *testing.T) {
 	unfinishedCount, finishedCount := result.Check.UnfinishedIDCount, result.Check.WholeRun.Announces.Total-s.Records[0].Count
 	if unfinishedCount == 0 || unfinishedCount+finishedCount != 400 {
 		t.Errorf("%d background ids are unfinished and %d finished, expected some unfinished ones among 400", unfinishedCount, finishedCount)
+	}
+	if expected := fmt.Sprintf("/%d) of all ids are STORED", 400+s.Records[0].Count); !strings.Contains(result.Check.String(), expected) {
+		t.Errorf("the report lacks %q:\n%s", expected, result.Check)
 	}
 }
