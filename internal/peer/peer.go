@@ -238,7 +238,7 @@ func (p *Peer) GetStatus() Status {
 		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
-			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp() && holder.IsVerified()
+			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp() && holder.IsVerified() && !holder.Records.IsIndexPending()
 			space.MaxEntryCount, space.WriteError = holder.Records.GetQuota().MaxEntries, holder.DescribeWriteError()
 			if space.MaxEntryCount > 0 || holder.Records.GetQuota().MaxLeaseBytes > 0 {
 				space.QuotaRatio = new(holder.Records.GetQuotaRatio())

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,15 +99,30 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 	switch {
 	case err != nil:
 	case records.GetCount() < minDeferredCount:
-		err = records.BuildIndex(ctx)
+		err = records.BuildIndex(ctx, nil)
 	default:
-		go func() { _ = records.BuildIndex(ctx) }() // later calls return the error
+		go func() { // later calls return the error
+			_ = records.BuildIndex(ctx, func(err error) bool { return waitForReopening(ctx, err) })
+		}()
 	}
 	if err != nil {
 		stopBuild()
 		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
 	return &Records{Records: records, database: database, stopBuild: stopBuild, isIntact: isIntact}, nil
+}
+
+// waitForReopening reports whether the database may recover from err, and then returns when it may have.
+func waitForReopening(ctx context.Context, err error) bool {
+	if !isTransient(err) {
+		return false
+	}
+	select {
+	case <-time.After(reopenInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // IsIntact reports whether the store was opened with every update that its last process has confirmed, and

@@ -168,7 +168,7 @@ func benchmarkReads(b *testing.B, records *Records, positions []keyspace.Positio
 	})
 }
 
-func countPageRecords(b *testing.B, records *Records, prefix keyspace.Prefix) (count int) {
+func countPageRecords(b testing.TB, records *Records, prefix keyspace.Prefix) (count int) {
 	if err := records.ReadPages(prefix, nil, 16, 0, func(page []record.Record, _ bool) bool { count += len(page); return true }); err != nil {
 		b.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
@@ -43,17 +44,23 @@ func (b *indexBuild) wait() error {
 }
 
 // BuildIndex must follow OpenUnindexedRecords once. It reads all entries and leases, unless ctx
-// ends first. After an error, every call that reads or writes records fails.
-func (r *Records) BuildIndex(ctx context.Context) error {
+// ends first. It starts over after an error for which waitForRetry, which may be nil, returns true.
+// After any other, every call that reads or writes records fails.
+func (r *Records) BuildIndex(ctx context.Context, waitForRetry func(error) bool) error {
 	build := &r.indexed.build
 	defer close(build.done)
-	if err := r.indexed.View(func(reader kv.Reader) { buildIndex(ctx, reader, &r.indexed.index) }); err != nil {
-		build.err = fmt.Errorf("build the index: %w", err)
-		build.state.Store(indexFailed)
-		return build.err
+	for {
+		switch err := r.indexed.View(func(reader kv.Reader) { buildIndex(ctx, reader, &r.indexed.index) }); {
+		case err == nil:
+			build.state.Store(indexBuilt)
+			return nil
+		case waitForRetry == nil || !waitForRetry(err):
+			build.err = fmt.Errorf("build the index: %w", err)
+			build.state.Store(indexFailed)
+			return build.err
+		}
+		r.indexed.index = index.Index{}
 	}
-	build.state.Store(indexBuilt)
-	return nil
 }
 
 // IsIndexPending implements store.Records.

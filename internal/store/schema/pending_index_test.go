@@ -61,7 +61,7 @@ func TestLookupReadsHaveTheSameResultsWhileTheIndexIsPending(t *testing.T) {
 	if _, isComplete := records.PeekIndex(keyspace.Prefix{}, nil); isComplete || !records.IsIndexPending() {
 		t.Errorf("PeekIndex is complete: %t, and the index pending: %t, expected false and true", isComplete, records.IsIndexPending())
 	}
-	storetest.RequireNoError(t, records.BuildIndex(t.Context()))
+	storetest.RequireNoError(t, records.BuildIndex(t.Context(), nil))
 	if built := describeLookupReads(t, records); len(built) < 1000 || !slices.Equal(pending, built) {
 		t.Errorf("%d results without the index differ from the %d with it, or those are fewer than 1000", len(pending), len(built))
 	}
@@ -93,7 +93,7 @@ func TestWritesAndScansWaitForThePendingIndex(t *testing.T) {
 			t.Errorf("%d calls have returned without the index, expected none", len(results))
 		}
 		expectedCount := records.GetCount()
-		storetest.RequireNoError(t, records.BuildIndex(t.Context()))
+		storetest.RequireNoError(t, records.BuildIndex(t.Context(), nil))
 		for range cap(results) {
 			if count := <-results; count != expectedCount || records.GetCount() != expectedCount {
 				t.Errorf("a call saw %d entries and the store has %d, expected %d", count, records.GetCount(), expectedCount)
@@ -106,7 +106,7 @@ func TestStoreFailsAfterItsIndexHasFailed(t *testing.T) {
 	records := openUnindexedRecords(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	buildErr := records.BuildIndex(ctx)
+	buildErr := records.BuildIndex(ctx, nil)
 	_, putErr := records.Put(provider, nil, []*record.Lease{storetest.NewLease(provider, 1, 1, 100)})
 	readErr := records.ReadPages(keyspace.Prefix{}, nil, 1, 0, func([]record.Record, bool) bool { return true })
 	for _, err := range []error{buildErr, putErr, readErr, records.ScanOffsets(keyspace.Prefix{}, 0, func(uint64) bool { return true })} {

@@ -42,7 +42,7 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	if err != nil {
 		return r, err
 	}
-	return r, r.BuildIndex(context.Background())
+	return r, r.BuildIndex(context.Background(), nil)
 }
 
 // OpenUnindexedRecords is OpenRecords that reads only the key filter. BuildIndex must follow.
