@@ -34,6 +34,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 
 - [Detecting a restored directory](restore-detection.md)
 - [The packages of a holder](holder-packages.md)
+- [The core's boundaries, measured](boundaries.md)
 - [The stores](store.md)
 - [Layout and memory of the record store](store-layout.md)
 - [The index in memory, and cheaper writes](entry-index.md)
