@@ -10,7 +10,7 @@
 | Simulation tests are grouped by subject | 5 packages under `test/sim` | met |
 | `make check` takes a minute | On 2 shared cores: 59 s with the packages built but no test binary, 21 s after a rebase, and 4 s unchanged | met |
 | No code for peers of earlier releases | Packet format 1, `isSpreadUnsupported` and `AbandonedCount` are gone, and a hold is renewed by its own entry instead of a false join. Each remaining `codec.Extension` is in a stored format. | met |
-| One pull queue | `recovery.pullQueue` starts every pull of records. The results still go to four ledgers. | met, without one log |
+| One pull queue | `recovery.pullQueue` starts the pulls of copies, verifications, suspects and dependencies. The results still go to four ledgers. | met, without one log |
 | One table for unconfirmed ids | [`announce/backlog`](provider-backlog.md), 90% covered by its own tests. It has three senders instead of one scheduler. | met in part |
 | Named states | See below | met in part |
 
