@@ -14,7 +14,7 @@ import (
 // as many servers as the keyspace, and a scan of it would stall the coordinator's loop.
 // It is derived from the servers, so snapshots omit it.
 type changeIndex struct {
-	// changes has every status change after the floor, in ascending order of epoch.
+	// changes has every status change that ends an unpruned one, in ascending order of epoch.
 	changes []indexedChange
 	// prunable has the servers that the next prune may affect although none of their changes ends.
 	prunable map[*Server]struct{}
@@ -34,7 +34,10 @@ func newChangeIndex() changeIndex {
 // addServer indexes the changes of server from firstEpoch on. It must follow every update of server.
 func (index *changeIndex) addServer(server *Server, firstEpoch view.Epoch) {
 	for i := len(server.changes) - 1; i >= 0 && server.changes[i].epoch >= firstEpoch; i-- {
-		if index.changes = append(index.changes, indexedChange{server.changes[i].epoch, server}); server.changes[i].status.isSuspect {
+		if i > 0 {
+			index.changes = append(index.changes, indexedChange{server.changes[i].epoch, server})
+		}
+		if server.changes[i].status.isSuspect {
 			index.suspected[server] = struct{}{}
 		}
 	}
