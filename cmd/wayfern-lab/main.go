@@ -28,7 +28,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "wayfern-lab", Short: "Break a Wayfern network and check its promises", SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(newDemoCommand(), newRunCommand(), newCompareCommand(), newCheckCommand(), newTimeTableCommand(), newCoordinatorsCommand(), newProjectCommand(), newSeedsCommand())
-	root.AddCommand(newEchoCommand(), newEchoReportCommand())
+	root.AddCommand(newEchoCommand(), newEchoReportCommand(), newProjectCoresCommand())
 	return root
 }
 

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,13 +40,42 @@ func newProjectCommand() *cobra.Command {
 	return command
 }
 
-// summarizeFiles takes pattern as a path if it matches no file.
-func summarizeFiles(pattern string) (projection.Summary, error) {
+func newProjectCoresCommand() *cobra.Command {
+	var isJSON bool
+	var firstContactCost time.Duration
+	command := &cobra.Command{
+		Use:   "project-cores MEASURED LARGE",
+		Short: "Project the cores for the production lookups from the CPU time of a real run and the requests of a larger one",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, patterns []string) error {
+			measured, measuredErr := mergeMatchingFiles(patterns[0])
+			large, largeErr := mergeMatchingFiles(patterns[1])
+			if err := errors.Join(measuredErr, largeErr); err != nil {
+				return inputError{err}
+			}
+			report, err := projection.NewCoreReport(measured, large, firstContactCost)
+			if err != nil {
+				return inputError{err}
+			}
+			return printReport(command, report, isJSON, true)
+		},
+	}
+	cli.AddJSONFlag(command, &isJSON)
+	command.Flags().DurationVar(&firstContactCost, "first-contact", 170*time.Microsecond, "what a prekey adds to the CPU time of a request, as BenchmarkLookupContacts measures it")
+	return command
+}
+
+// mergeMatchingFiles takes pattern as a path if it matches no file.
+func mergeMatchingFiles(pattern string) ([]history.Event, error) {
 	paths, err := filepath.Glob(pattern)
 	if err != nil || len(paths) == 0 {
 		paths = []string{pattern}
 	}
-	events, err := history.MergeFiles(paths...)
+	return history.MergeFiles(paths...)
+}
+
+func summarizeFiles(pattern string) (projection.Summary, error) {
+	events, err := mergeMatchingFiles(pattern)
 	if err != nil {
 		return projection.Summary{}, err
 	}
