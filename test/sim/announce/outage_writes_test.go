@@ -41,8 +41,8 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 			}
 			t.Run(fmt.Sprintf("%d survivors, restarted %t", survivorCount, isRestarted), func(t *testing.T) {
 				n := simtest.NewNetwork(t, 20, 20, simtest.ShortenRecordLifetime, func(p *config.Parameters) {
-					if isMinority {
-						extendWriteGrace(p)
+					if isMinority { // it renews only within the grace, and the checks take 3 lifetimes with their lookups
+						p.WriteGrace = 4 * p.RecordLifetime
 					}
 				})
 				n.Run(2 * n.Config.MembershipLease)
