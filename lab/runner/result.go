@@ -60,7 +60,7 @@ func (r *runner) newResult() *Result {
 		r.addWarning("%d lookups had no running reader", r.skippedLookupCount)
 	}
 	result := &Result{
-		Scenario: s.Name, Seed: s.Seed, Check: checker.Check(r.events), Phases: phases[slices.Index(phases, cmp.Or(s.StartPhase, history.ServeBoth)):],
+		Scenario: s.Name, Seed: s.Seed, Check: checker.Check(r.events), Phases: phases[max(slices.Index(phases, cmp.Or(s.StartPhase, history.ServeBoth)), 0):],
 		Warnings: r.warnings, WarmUpSeconds: r.loadStart.Seconds(), TotalSeconds: r.events[len(r.events)-1].Time.Seconds(), Cost: r.cost,
 	}
 	for _, target := range s.Targets {
