@@ -322,3 +322,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [316](bug-316-prefetch-sends-a-v1-prefix.md) | a prefetch sent v1 the prefix of stored content | fixed |
 | [317](bug-317-late-renewal-prevents-a-hold.md) | one late renewal keeps three simultaneous crashes from causing a hold | fixed |
 | [318](bug-318-silent-sources-use-all-retries.md) | retries of removed sources kept a lookup from seeing a closed gap | fixed |
+| [319](bug-319-status-requires-a-dropped-keyspace.md) | the status required v2 after a step back had dropped it | fixed |

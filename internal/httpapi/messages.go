@@ -68,7 +68,7 @@ type Policy struct {
 	Sequence       uint64           `json:"sequence"`
 	MinReadVersion keyspace.Version `json:"min_read_version"`
 	Required       []int            `json:"required"`
-	// Unenforced is the keyspaces that Required omits until they hold for cut-off providers too.
+	// Unenforced is the keyspaces that Required omits because they do not hold for every provider.
 	Unenforced []int `json:"unenforced,omitempty"`
 	Complete   []int `json:"complete"`
 	// Extension is the name of the phase, or empty for the first phase.

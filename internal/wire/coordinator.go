@@ -290,7 +290,7 @@ type NetworkStatus struct {
 	Epoch view.Epoch
 	// InstalledPolicy is the latest policy that every leased server has.
 	InstalledPolicy policy.Policy
-	// Unenforced is the keyspaces that InstalledPolicy requires, but a cut-off provider may still skip.
+	// Unenforced is the keyspaces that InstalledPolicy requires, but a provider may skip: one that is cut off, or follows its successor.
 	Unenforced keyspace.Versions
 	// CommandSequence is that of the last accepted command.
 	CommandSequence uint64

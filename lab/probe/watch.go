@@ -122,7 +122,7 @@ func (w *watcher) recordNetwork(network *httpapi.NetworkStatus, start history.Ti
 	if isGoverned {
 		w.recordCommands(newCommandState(network.CommandSequence, &governor, start))
 	}
-	if w.recordPolicy(network); isGoverned && governor.PendingPhase == nil {
+	if w.recordPolicy(network); isGoverned && governor.PendingPhase == nil && history.Phase(governor.Phase.String()) == w.policy.Phase {
 		w.beforeStep = start
 	}
 }

@@ -100,7 +100,10 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 		m.beforeStop = start
 	}
 	if m.isStopping = governor.IsStoppingOldWrites; governor.PendingPhase == nil || m.isStopping {
-		m.pendingPhase, m.beforeStep = "", start
+		// A step back can be complete while the status still shows an earlier policy.
+		if m.pendingPhase = ""; history.Phase(governor.Phase.String()) == m.getPhase() || m.isStopping {
+			m.beforeStep = start
+		}
 	} else if pending := history.Phase(governor.PendingPhase.String()); pending != m.pendingPhase {
 		m.pendingPhase, m.pendingTime = pending, r.getTime()
 	}

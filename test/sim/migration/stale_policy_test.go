@@ -250,23 +250,44 @@ func TestKeyspaceStaysRequiredWhileTheStatusNamesIt(t *testing.T) {
 	}
 }
 
-// The coordinators lose all of v2, so a step back follows the resumed v1 writes without waiting for their enforcement.
+// stepBackWithoutV2 cuts off all of v2 and NewClient, so a step back follows the resumed v1 writes without waiting for their enforcement.
+func stepBackWithoutV2(t *testing.T) (n *simtest.Network, content []byte) {
+	t.Helper()
+	n = simtest.NewNetwork(t, 20, 20, simtest.UseGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = 2 * time.Minute })
+	n.MoveToNewOnly()
+	n.MustExecute(policy.CommandStepBack)
+	for range 20 {
+		n.AddPeer(config.RoleServer, simtest.OldVersion)
+	}
+	n.Run(6 * n.Config.MembershipLease)
+	n.Store(n.NewClient, 1)
+	content = n.NewContents(1)[0]
+	n.Partition(append(n.GetReplicas(simtest.NewVersion, content), n.NewClient))
+	n.MustExecute(policy.CommandResumeOldWrites)
+	n.MustExecute(policy.CommandStepBack)
+	n.Run(6 * n.Config.MembershipLease)
+	return n, content
+}
+
+func TestStatusRequiresNoKeyspaceThatAStepBackHasDropped(t *testing.T) {
+	n, _ := stepBackWithoutV2(t)
+	followed := n.OldClient.Peer.Router.Directory.GetPolicy().Required
+	if followed.Contains(simtest.NewVersion) {
+		t.Fatalf("a provider on the coordinators' side requires keyspaces %v, expected v1 alone", followed.List())
+	}
+	status, err := n.GetStatus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if required := status.InstalledPolicy.Required &^ status.Unenforced; !followed.ContainsAll(required) {
+		t.Errorf("the status requires keyspaces %v, but a provider is confirmed with %v", required.List(), followed.List())
+	}
+}
+
 func TestStatusRequiresNoKeyspaceThatAProviderBesideLostServersSkips(t *testing.T) {
 	for name, software := range map[string]keyspace.Version{"new leader": simtest.NewVersion, "old leader": simtest.OldVersion} {
 		t.Run(name, func(t *testing.T) {
-			n := simtest.NewNetwork(t, 20, 20, simtest.UseGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = 2 * time.Minute })
-			n.MoveToNewOnly()
-			n.MustExecute(policy.CommandStepBack)
-			for range 20 {
-				n.AddPeer(config.RoleServer, simtest.OldVersion)
-			}
-			n.Run(6 * n.Config.MembershipLease)
-			n.Store(n.NewClient, 1)
-			content := n.NewContents(1)[0]
-			n.Partition(append(n.GetReplicas(simtest.NewVersion, content), n.NewClient))
-			n.MustExecute(policy.CommandResumeOldWrites)
-			n.MustExecute(policy.CommandStepBack)
-			n.Run(6 * n.Config.MembershipLease)
+			n, content := stepBackWithoutV2(t)
 			for _, coordinator := range n.Coordinators {
 				coordinator.Crash()
 				coordinator.Version = software
