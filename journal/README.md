@@ -16,6 +16,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Stale addresses and buried providers](stale-answers.md)
 - [Gateway throughput and HTTP overhead](gateway.md)
 - [Wake-ups, hand-offs and packets](wake-ups.md)
+- [Bundles: several reads in one datagram](bundles.md)
 
 ## Announces
 

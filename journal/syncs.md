@@ -73,6 +73,15 @@ With 16 sublevels a read of 8 keys during the fill took 196 µs instead of 151 t
 
 The price is free space: a compaction now rewrites the whole base level at once, so it needs as much space as the store has, up to about 500 MB, instead of 32 MB.
 
+With less, the merge filled the disk and failed the store, and started again after each reopening. A record store now postpones a merge whose output may not fit. Pebble's scheduler is not told a compaction's size, so the estimate is the whole store without its deleted rows. That also postpones some merges that would fit. Smaller merges were rejected: the tables of level 0 already span the whole store when the space runs out.
+
+A real server with 600,000 ids had 85 MB left, and got more ids, in one run each:
+
+| More ids | Before | Now |
+|---|---|---|
+| 170,000 | ready, with 130 tables | ready, with 172 tables, and 80 within 5 s of getting space |
+| 300,000, which fill the disk | no lease in either keyspace, and 32,768 ids unconfirmed | ready and all stored, with 1 MB left and some failed writes in its log |
+
 ## The index's chunks
 
 A full server had 85 MB of live heap in 118 MB of spans. Each chunk of the index grew to the allocator's next size class when it was full, so all chunks moved through the classes together and left partly used spans behind. They now all have one capacity. When one is full, 12 neighbors share their elements, and gain a chunk only when they are 97% full.
