@@ -50,7 +50,7 @@ A server verified after every unclean start because its disk might be a snapshot
 | The watermark in memory, alone | Unsafe. After a rollback, two histories have the same update numbers. |
 | The watermark and a token for each process | Chosen. |
 
-The token is deleted at the start and drawn after the first save. Otherwise a process that has found a rollback, and is killed before it saves that, would leave a store that looks intact. A process without the directory in memory is covered by the counter, which it raises before it acknowledges a write.
+The token is deleted at the start and drawn after the first save. Otherwise a process that has found a rollback, and is killed before it saves that, would leave a store that looks intact. A process without the directory in memory deletes the token too. At first it did not, on the wrong guess that its counter would reveal any snapshot. A model that read the code saw that a snapshot of that process has its counter and the old token.
 
 A model that read the rule noted that the wait for intents in flight was kept only in memory. Every start now repeats it. Another ran real processes for 270 s, with kills during starts, losses of power and 6 rollbacks in place. It found no violation, and each rollback was detected.
 

@@ -26,7 +26,7 @@ const (
 var ruleMutations = []ruleMutation{
 	{"the number of a volatile watermark", "internal/store/disk", intactTest, replacement{volatilePath, "number <= openedNumber && ", "openedNumber > 0 && "}},
 	{"the token of a volatile watermark", "internal/store/disk", intactTest, replacement{volatilePath, "append(encodeWatermark(number), token...))", "encodeWatermark(number))"}},
-	{"the deletion of a used token", "internal/store/disk", intactTest, replacement{volatilePath, "v.fileSystem.Remove(tokenPath)", "nil"}},
+	{"the deletion of a used token", "internal/store/disk", intactTest, replacement{volatilePath, "fileSystem.Remove(path)", "nil"}},
 	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingRemovedCount <= SpareCount", "missingRemovedCount <= SpareCount+1"}},
 	{"listed sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingListedCount == 0", "missingListedCount <= 1"}},
 	{"the copy of a removed source's successor", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", " && e.IsComplete(replica, epoch)", " && len(replica.Spans) > 0"}},

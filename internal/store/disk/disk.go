@@ -80,7 +80,8 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 	if err != nil {
 		return nil, err
 	}
-	isIntact, err := config.volatileWatermark.consume(database.current.openedNumber)
+	token, err := takeToken(config.fileSystem, config.directory)
+	isIntact := config.volatileWatermark.isReached(token, database.current.openedNumber)
 	if err == nil {
 		err = database.checkMarker()
 	}

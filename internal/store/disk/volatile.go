@@ -55,25 +55,28 @@ func newVolatileWatermark(fileSystem vfs.FS, directory, volatileDirectory string
 	return &volatileWatermark{fileSystem: fileSystem, directory: absolute, path: filepath.Join(volatileDirectory, hex.EncodeToString(name[:16]))}
 }
 
-// consume reports whether a database that has opened with the update of openedNumber has every update that its last
-// process has confirmed. It deletes the token, since this process makes further updates before it has saved what it concludes.
-func (v *volatileWatermark) consume(openedNumber uint64) (isIntact bool, err error) {
-	if v == nil {
-		return false, nil
-	}
-	tokenPath := v.fileSystem.PathJoin(v.directory, tokenName)
-	token, err := readFile(v.fileSystem, tokenPath)
+// takeToken returns and deletes the token in directory, if any. Every open must call it, with or without a volatile
+// watermark: the token vouches for the updates of its own process, and the opener makes further ones.
+func takeToken(fileSystem vfs.FS, directory string) ([]byte, error) {
+	path := fileSystem.PathJoin(directory, tokenName)
+	token, err := readFile(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err = errors.Join(err, v.fileSystem.Remove(tokenPath)); err != nil {
-		return false, err
+		return nil, nil
+	}
+	return token, errors.Join(err, fileSystem.Remove(path))
+}
+
+// isReached reports whether a database that has opened with token and the update of openedNumber has every update that its last process has confirmed.
+func (v *volatileWatermark) isReached(token []byte, openedNumber uint64) bool {
+	if v == nil {
+		return false
 	}
 	saved, _ := os.ReadFile(v.path) // a reboot deletes it
 	if len(saved) < volatileHeaderSize || len(token) != tokenSize {
-		return false, nil
+		return false
 	}
 	number := binary.BigEndian.Uint64(saved)
-	return number <= openedNumber && bytes.HasPrefix(saved, append(encodeWatermark(number), token...)), nil
+	return number <= openedNumber && bytes.HasPrefix(saved, append(encodeWatermark(number), token...))
 }
 
 // arm lets the next start find the store intact. It must follow a save of the owner's state, which then has

@@ -72,6 +72,17 @@ func TestStoreIsIntactOnlyWithEveryUpdateOfItsLastProcess(t *testing.T) {
 			storetest.RequireNoError(s, twin.Close())
 			s.restoreSnapshot("twin")
 		}, false},
+		"snapshot of a process without the directory in memory": {func(s *resumedStore) {
+			s.close()
+			var err error
+			s.records, err = ResumeRecords(SystemFS, filepath.Join(s.parent, "store"), "", v1.Scheme{}, store.Quota{}, func(error) {})
+			storetest.RequireNoError(s, err)
+			s.saveState()
+			s.takeSnapshot("a")
+			s.update()
+			s.close()
+			s.restoreSnapshot("a")
+		}, false},
 		"updates after a restore, without a saved state": {func(s *resumedStore) {
 			s.takeSnapshot("a")
 			s.update()
