@@ -17,6 +17,8 @@ No run had a violation. In runs 1 to 3, 3 to 5 downgrades timed out.
 
 **Fix.** [Short steps share a turn](cheaper-joins.md#saturated-cores), verifications go first, and probes skip the budget. The scenario then passed 3 runs of 3 at `3d039c3d`, with absence back 6 to 25 s after a crash ended, where a run before the fix took 50 and 60 s.
 
-**What remains.** Those runs did not count the downgrades that time out, and the variant with wiped disks was not repeated.
+With [intact restarts](restart-waves.md), at `24283042` on 3 cores and tmpfs, absence was back as soon as each crash had ended. That held in 3 runs of 3, of which two ran beside the test suite, and in one run each with wiped disks and with losses of power.
+
+**What remains.** In each of those runs, 5 or 6 downgrades were refused after 30 s, because their successors had not caught up in v2. They begin during the crashes, 15 s after 24 servers have joined v2. No lookup depends on v2 then, so its copies have the least priority. A refused server stays a member.
 
 **Test.** That scenario, which `make test` does not run.

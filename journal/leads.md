@@ -26,9 +26,9 @@ Simulated with 200 servers at that rate, round trips of 20 ms and no CPU limit, 
 | 2 s, without an upgrade | 108, 107 | 0 |
 | 8 s, without an upgrade | 5,622, 5,163 | 10 |
 
-The calm p99 was 85 and 64 ms. So restarts as such cost little, and about 5 s of silence each would explain the run. How much of that is the start of a full server, and how much slow machines, was not measured.
+The calm p99 was 85 and 64 ms. So restarts as such cost little, and about 5 s of silence each would explain the run.
 
-**Untried remedies.** A server could answer sooner after its start, or an operator could restart under 2% of the servers at a time. [A quorum of 12](../docs/key-filter.md#a-quorum-of-12) tolerates 8 silent replicas.
+**Result.** The silence was the opening of the store, and [is mostly removed](restart-waves.md).
 
 ## A restart during a DNS outage
 

@@ -57,3 +57,27 @@ A model that read the rule noted that the wait for intents in flight was kept on
 **Rejected: counting a server that is still loading its filter** toward the 18 leased replicas. It would end the silence at the lease, and is safe with honest servers. But 5 faulty ones could then deny a record while 4 holders load.
 
 **Costs.** A corrupt table in a large store is found after the start, so it takes a second start to replace the store. A killed server gets the writes that it missed from repair, within 10 minutes, instead of at once. The first version of the background build failed for good after a transient error, such as a full disk; it now starts over.
+
+## At full size
+
+The sixth run of `scale-production.json`, on 124 machines of 4 cores, had these changes and others. Its machines were new ones, and lost a little more time to other guests than the fifth's.
+
+| | Run 5 | Run 6 |
+|---|---|---|
+| From a server's start to its first status, first wave: p50, p90 | 5.9, 15.5 s | 1.4, 3.2 s |
+| Absent lookups, p50/p99: calm | 19/129 ms | 19/117 ms |
+| The 75 s before the first wave, under bulk writes | | 31/243 ms |
+| First wave | 112/3,897 ms | 37/290 ms |
+| Second wave | 27/143 ms | 42/201 ms |
+| Absent lookups of the first wave over 1 s | 2.8% | 0.02% |
+| First wave until ready, of 100 s at the limit: half, 90%, last | 173, 230, 462 s | 106, 133, 657 s |
+| Catch-up: replies with records; filter pulls, both ways | 82; 31 GB | 63; 9 GB |
+| The records' part in the first wave | 41 GB | 19 GB |
+
+**The second wave meets the target, at 1.7 times the calm p99. The first misses it, at 2.5 times.** The limit is now CPU time on the readers' own machines:
+
+- The bulk writes, which overlap the first wave, give 2.1 times by themselves.
+- Of the wave's lookups over 250 ms, 59% were made on 5 machines that lost 33 to 48% of their cores to other guests.
+- Without the readers on the 6 machines that lost over 25%, the wave has 208 ms and calm 115, which is 1.8 times.
+
+The last tenth of the wave's servers was also on machines with 19% of stolen time, against 5% in all. More than half of the remaining bytes follow the split, after which 30% of the servers rejoin and compare their stores with all sources. Those sketches still pay for the records that a source lacks. Repair now moves some of the missed writes: it took 31 GB instead of 21.
