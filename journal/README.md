@@ -130,3 +130,4 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [The harsh migration on 100 and 300 machines](hundred-machines.md)
 - [The largest runs, and the projection](scale-runs.md)
 - [Projecting the production network](projection.md)
+- [What production would meet first](production-limits.md)

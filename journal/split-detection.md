@@ -57,6 +57,8 @@ Since [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-spl
 
 It reached new-only after 124.7 hours. The mean was 0.207%, and the highest sample 0.479%. From 54 hours on, the 12 logged samples have a mean of 0.34%, against 0.0071% for holds that lasted 1 h. The former bound of 0.05% would need holds that end before their records, so it was [replaced](test-changes.md#pending-losses). Other rates were not measured over H, and their bounds are computed. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
 
+The model has [reported views](production-limits.md#the-other-parts) only since then, which later listing prefixes made necessary.
+
 ## A coordinator that cannot write
 
 Raft's output waits for the disk, but its input did not. After 5 minutes with a full disk, a follower sent 6,678 messages at once, and it kept its shard of the renewals because it still answered. It now refuses Raft messages while a write has failed or is older than an election timeout. The only coordinator of a network had the same fault through leadership confirmations, since nobody deposes it: 2,731 messages.
