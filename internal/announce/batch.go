@@ -65,8 +65,8 @@ type writeOptions struct {
 	isBackground    bool
 	onMostlySent    func()
 	timeout, spread time.Duration
-	// transferDeadline is as in writer.Write.
-	transferDeadline time.Duration
+	// callTime and transferDeadline are as in writer.Write.
+	callTime, transferDeadline time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
 }
@@ -127,7 +127,7 @@ func (p *Provider) prepareWrite(version keyspace.Version, b batch, options write
 		done(&writer.Write{
 			Router: p.Router, Keyspace: version, Records: records, Leases: b.leases, Placements: placements, Sign: sign,
 			Mode: options.mode, IsBestEffort: !p.isRequired(version),
-			IsBackground: options.isBackground, OnMostlySent: options.onMostlySent, Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, TransferDeadline: options.transferDeadline,
+			IsBackground: options.isBackground, OnMostlySent: options.onMostlySent, Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, CallTime: options.callTime, TransferDeadline: options.transferDeadline,
 			IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			IsExpired: func() bool { return earliestExpiry <= p.getNow().UnixMilli() },
 		})
@@ -202,7 +202,7 @@ func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Resu
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		setLeases := func(written []*record.Lease) { leases[version] = record.NewLeaseIndex(written) }
 		setLeases(b.leases)
-		placements[version] = p.write(version, b, writeOptions{mode: writer.SelectMode(options.mode.IsRenewal() || isRepeat), isBackground: options.isBackground, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
+		placements[version] = p.write(version, b, writeOptions{mode: writer.SelectMode(options.mode.IsRenewal() || isRepeat), isBackground: options.isBackground, timeout: options.timeout, callTime: a.startTime, onNewLeases: setLeases}, func(bool) { done() })
 	}
 	a.done = func() {
 		results := make([]Result, len(b.items))

@@ -172,7 +172,7 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 // finished. In the attempt's first moments, that may only mean that the others are more distant.
 func (t *transfer) isBlocking() bool {
 	a := t.attempt
-	if a.view == nil || a.router.Uptime()-a.startTime < blockingCheckInterval || !a.router.Directory.GetPolicy().Required.Contains(a.keyspace) {
+	if a.view == nil || a.router.Uptime()-a.startTime < blockingCheckInterval || !a.isRequired() {
 		return false
 	}
 	return slices.ContainsFunc(t.cells, func(c *cell) bool { return a.needsHolders(c) && 2*c.tally.HolderCount >= a.view.GetReplicaCount() })

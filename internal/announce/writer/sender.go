@@ -113,13 +113,17 @@ func (s *sender) send(r *outboundRequest) {
 	}
 }
 
+func (s *sender) isRequired() bool {
+	return s.router.Directory.GetPolicy().Required.Contains(s.keyspace)
+}
+
 // reserve sends r once its server has admitted entryCount entries.
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
 	r.wasBlocking = r.isBlocking()
-	request := wire.Reserve{
-		ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)),
-		AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds()), IsBlocking: r.wasBlocking,
+	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), IsBlocking: r.wasBlocking}
+	if s.isRequired() { // other writes go last
+		request.AgeMilliseconds = uint32((s.router.Uptime() - s.operationTime).Milliseconds())
 	}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {

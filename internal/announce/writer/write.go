@@ -3,6 +3,7 @@
 package writer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -90,12 +91,15 @@ type Write struct {
 	OnMostlySent func()
 	// OnRemainingClaims, if not nil, gets those of each reply to withdrawals. They are not verified.
 	OnRemainingClaims func([]wire.RemainingClaim)
+	// CallTime, if not 0, is the uptime at which the write's call began. It is the rank at busy servers, where a
+	// write that a new policy has added to an old call would otherwise wait behind all younger calls.
+	CallTime time.Duration
 	// Spread is the time over which a region's first requests are sent.
 	Spread time.Duration
 
 	// Placements has one result per record, and is updated until the write ends.
-	Placements          []Placement
-	startTime, deadline time.Duration
+	Placements []Placement
+	deadline   time.Duration
 	// order is the indexes of Records by ascending position.
 	order []int
 	// hasQueuedRegions means that some region has yet to start. Until then, the attempts in lingering go on after their quorums.
@@ -128,8 +132,8 @@ func (w *Write) GetRemainingTime() time.Duration { return max(w.deadline-w.Route
 
 // Start begins the write. done runs in a later callback.
 func (w *Write) Start(done func()) {
-	w.startTime, w.withdrawals = w.Router.Uptime(), map[record.LeaseID]bool{}
-	w.deadline = w.startTime + w.Spread + w.Timeout
+	w.CallTime, w.withdrawals = cmp.Or(w.CallTime, w.Router.Uptime()), map[record.LeaseID]bool{}
+	w.deadline = w.Router.Uptime() + w.Spread + w.Timeout
 	RunForRecords(w.Router, len(w.Records), func() {
 		w.order = newIndexes(len(w.Records))
 		slices.SortFunc(w.order, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
@@ -270,7 +274,7 @@ func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, onHalfFinished, done func()) {
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
-	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
+	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.CallTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}

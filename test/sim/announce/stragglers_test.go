@@ -99,3 +99,36 @@ func TestBusyBestEffortKeyspaceDoesNotDoubleALongCall(t *testing.T) {
 	})
 	expectStoredWithin(n, n.NewClient, 100, requiredDelay+12*time.Second)
 }
+
+func TestBestEffortWriteRanksLastAtBusyServers(t *testing.T) {
+	n := simtest.NewNetwork(t, keyspace.ReplicaCount, keyspace.ReplicaCount, simtest.UseProductionLifetime)
+	maxAges, admissionTime := map[keyspace.Version]uint32{}, n.Elapsed()+3*time.Second
+	refuseReserves(n.GetServers(), func(request *wire.Reserve) bool {
+		maxAges[request.Context.Keyspace] = max(maxAges[request.Context.Keyspace], request.AgeMilliseconds)
+		return n.Elapsed() < admissionTime
+	})
+	n.Store(n.NewClient, 100)
+	if age, hasReserved := maxAges[simtest.NewVersion]; !hasReserved || age > 0 || maxAges[simtest.OldVersion] < 2000 {
+		t.Errorf("the highest ages by keyspace are %v ms, expected about 3000 in v1 and 0 in v2", maxAges)
+	}
+}
+
+func TestWriteThatAStepAddsRanksByTheAgeOfItsCall(t *testing.T) {
+	n := simtest.NewNetwork(t, keyspace.ReplicaCount, keyspace.ReplicaCount, simtest.UseProductionLifetime, simtest.UseLowGates)
+	hasStepped, isDone, ages := false, false, []time.Duration(nil)
+	refuseReserves(n.GetServers(), func(request *wire.Reserve) bool {
+		if request.Context.Keyspace == simtest.NewVersion {
+			ages = append(ages, time.Duration(request.AgeMilliseconds)*time.Millisecond)
+		}
+		return !hasStepped
+	})
+	startTime := n.Elapsed()
+	n.OldClient.Peer.Provide(n.NewContents(100), time.Hour, func([]announce.Result, error) { isDone = true })
+	n.Run(5 * time.Second)
+	n.WaitForPhase("prefer-new")
+	minAge := n.Elapsed() - startTime - time.Second
+	hasStepped = true
+	if !n.WaitUntil(time.Minute, func() bool { return isDone }) || len(ages) == 0 || slices.Min(ages) < minAge {
+		t.Errorf("the call has isDone %v and the ages %v in v2, expected it to end with ages of at least %v", isDone, ages, minAge)
+	}
+}
