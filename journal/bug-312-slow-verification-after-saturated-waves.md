@@ -19,6 +19,6 @@ No run had a violation. In runs 1 to 3, 3 to 5 downgrades timed out.
 
 With [intact restarts](restart-waves.md), at `24283042` on 3 cores and tmpfs, absence was back as soon as each crash had ended. That held in 3 runs of 3, of which two ran beside the test suite, and in one run each with wiped disks and with losses of power.
 
-**What remains.** In each of those runs, 5 or 6 downgrades were refused after 30 s, because their successors had not caught up in v2. They begin during the crashes, 15 s after 24 servers have joined v2. No lookup depends on v2 then, so its copies have the least priority. A refused server stays a member.
+**What remains.** In each of those runs, 5 or 6 downgrades were refused after 30 s, because their successors had not caught up in v2. They begin during the crashes, 15 s after 24 servers have joined v2. No lookup depends on v2 then, so its copies have the least priority. A refused server stays a member. With a thirtieth of the records and a sixteenth of the lookups, a simulated run refused none.
 
 **Test.** That scenario, which `make test` does not run.

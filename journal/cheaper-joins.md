@@ -69,11 +69,21 @@ Such sketches now share a request, up to 16 of them. A filter's pull prefers ano
 
 `pullQueue` has the pulls for verifications, copies, suspects and dependencies, their order, and the one place that logs them. Suspects and dependencies lost their own limits and flags. The four ledgers of what a pull proves remain apart, since merging them changes safety rules.
 
+## Leases that travel once
+
+| Change | Gain, one run under `perf` on 4 cores |
+|---|---|
+| Both keyspaces share one dictionary, since a provider writes the same leases in each | A join takes 148 B a copy instead of 155. |
+| A selection of 128 or more symbols names its leases as a stream does | A return takes 7.7 MB instead of 9.4 to 10.5. Simulated, 200 missing leases took at most 300 transfers instead of 760. |
+
+The first acts on returns too, and was not measured apart there. Front-coding the keys of a batch would save about 4 B an entry. It was not built, since it changes every write for 3% of the bytes.
+
 ## What stands in the way
 
-| Target | Cause, from the last profiles |
+The profiles are of that run, and include about 3 s of the servers' idle work.
+
+| Target | Limit |
 |---|---|
-| 12 µs a copy | Of 34 CPU s: the collector 5.7, the joiner's store 5.0, digests of records 4.0, reading entries and leases at the sources 3.6, Pebble's flushes and compactions 2.7, parsing and hashing 1.4, transport and encoding about 5. A page has 200 B records with pointers at both ends. Rows that go from disk to wire to disk would remove most of the collector's and the parser's parts. |
-| 150 B a copy | Records 133, filter 14, packet headers 9. An entry repeats two lengths and a provider code, which are 3 B. |
-| A return in 4 s | 18.6 s. Opening the stores takes 2.1 s, and one digest for each source about 2 s at both ends. The filter took 6.5 s, since refreshed deadlines change no count and all sources sketched at once. One now goes first, and a return then took 13 to 14 s on idle cores. |
-| A return in 5 MB | 10 MB. The records are 3.4 MB. A selected entry brings its lease each time, where a streamed one does not. |
+| 12 µs a copy, or 16 CPU s | The profile of 32 s is flat: the collector and allocation 7.2, the joiner's store 5.0, digests 3.6, reading entries and leases at the sources 2.5, flushes and compactions 2.1, encoding and parsing 2.2, the transport about 3. No call site has over 0.3 s of the allocations. Without any collector, allocation or digest, 18 s would remain. So the target needs a store without a log, memtable and compactions, and rows that are never decoded. |
+| A return in 4 CPU s | Of 16 s, the start takes 3.0: the index 2.3 and the filter 0.7. Digests of records take 3.6 and those of filters 2.6, at 27 and 5 ns an entry. The protocol needs one digest at each end for each of 18 sources of records and 10 of filters, which is 1.3 and 0.4 s. With the start that is 4.7 s before a record moves. |
+| A return in 5 MB | The 28,000 entries are 3.4 MB, their leases 0.4, and the filter's pulls 0.7. One sketch of each difference is at least 0.6, so 5.1 MB without any header. The other 2.6 MB are sketches that were too large or repeated, and leases that differ in many ranges; they were not counted apart. |
