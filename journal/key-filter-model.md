@@ -103,6 +103,17 @@ These rules had no violation in 10,000 schedules with 7 replicas, nor in 60 of e
 
 With the first 15 faults and two more, four of the new mutations and the missing fence passed 3,000 schedules. Soon after the start every key has an entry on every replica, so few faults meet a first announce. Four sequences of faults now begin with one. A handoff that deletes its entries still fails in no schedule, so the model does not show that the product's rule is needed.
 
+## A copier stands for lost replicas
+
+A server that covers an epoch without having been its replica has copied every entry of it, so one such source suffices. The product also asks for Q pulled disks of that view, against a false report; the model omits that, and is the weaker of the two.
+
+| Mutation | First failing schedule |
+|---|---|
+| a replica of the epoch counts as such a source | 16 |
+| Q pulled disks and every present replica suffice without one | 1,594 |
+
+The second is the rule that [would close most gaps](recovery-targets.md#gaps-after-a-power-loss). It passed 3,000 schedules until a fault also cut off the holder after the restores.
+
 ## Wrong guesses
 
 Random faults alone did not show that copies must inherit the mark of a full filter: no failure in 3,000 schedules. It took a fault that fills all filters and then adds servers. Adding that fault shifted the schedules, and the missing fence stopped failing in 3,000. Servers learn a new view within 3 ticks, so a stale intent has little time; a wave of joins directly before a coordinator outage gives it more. Both show that a clean run says little about interleavings that no fault aims at.
