@@ -117,6 +117,8 @@ type copyRun struct {
 	done      func(coverage.Map)
 
 	timer, deadline *host.Timer
+	// partCoverages caches getPartCoverage, which every check needs for every source.
+	partCoverages map[*sourceCopy]coverage.Map
 	// added is the coverage of the copies that had finished at the last check.
 	added       coverage.Map
 	hasProgress bool
@@ -143,6 +145,7 @@ func (c *copyRun) addDisplacedSources() {
 func (c *copyRun) start(isRetry bool) {
 	router := c.recoverer.Router
 	c.addDisplacedSources()
+	c.partCoverages = map[*sourceCopy]coverage.Map{}
 	c.timer, c.deadline = host.NewTimer(router, c.check), host.NewTimer(router, c.finish)
 	if c.added = c.computeCoverage(); c.isCovered(c.added, c.keys) {
 		c.finish()
@@ -285,7 +288,7 @@ func (c *copyRun) finish() {
 // getCoverage returns what the finished copies from s cover, if they have all its keys
 // and their sets fit into overlay.
 func (c *copyRun) getCoverage(s source, overlay *keyspace.Overlay) (covered coverage.Map, isCopied bool) {
-	finished, past := c.copies.finished[s.endpoint.ID], &c.history.View
+	finished := c.copies.finished[s.endpoint.ID]
 	if !s.keys.Subtract(getCopiedKeys(finished, c.epoch)).IsEmpty() {
 		return nil, false
 	}
@@ -294,10 +297,23 @@ func (c *copyRun) getCoverage(s source, overlay *keyspace.Overlay) (covered cove
 			if !overlay.TryAdd(append(reconcile.ListCellKeys(part.state.Coverage), keys)...) {
 				return nil, false
 			}
-			covered = covered.Merge(addOwnEpochs(part.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(keys))
+			covered = covered.Merge(c.getPartCoverage(s.endpoint.ID, part, keys))
 		}
 	}
 	return covered, true
+}
+
+// getPartCoverage returns the epochs, up to the gap's, that the finished copy part from id covers in keys.
+// Without the later epochs, most cells of a source that is catching up itself become one.
+func (c *copyRun) getPartCoverage(id identity.PeerID, part *sourceCopy, keys keyspace.Set) coverage.Map {
+	covered, isCached := c.partCoverages[part]
+	if !isCached {
+		state, past := *part.state, &c.history.View
+		state.Coverage = state.Coverage.Restrict(keys).Truncate(keyspace.FullSet(), c.epoch+1)
+		covered = addOwnEpochs(&state, past.FindMember(id), past, c.epoch).Restrict(keys)
+		c.partCoverages[part] = covered
+	}
+	return covered
 }
 
 // computeCoverage returns the epochs that F+1 copied sources cover. It leaves out
