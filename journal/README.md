@@ -63,6 +63,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [The key filter's table, coverage and reads](key-filter.md)
 - [Intents and deadlines](intents.md)
 - [Losses that need an operator](operator-remedies.md)
+- [Recovery without an operator: targets and limits](recovery-targets.md)
 - [Rebuilding the coordinators](rebuild.md)
 - [Changing a running network](live-configuration.md)
 - [Operators' roles in revisions](operator-roles.md)

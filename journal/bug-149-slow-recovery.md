@@ -124,4 +124,6 @@ A sixth run, with 70 servers and little load, logged the filter gaps that lasted
 |---|---|
 | Count a restarted server as a source | Wrong after an undetected restore ([operator remedies](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return)). |
 | F+1 covering sources and a pull of every listed replica, as records have | It finds every stored record, but can deny one on 3 holders that are cut off, where the hold would not. |
-| A server that has pulled a replica since its restart stands for it, as it does for records | It weakens nothing, and covers replicas that leave or lose their disks after the power loss. Not built. It cannot help if one was lost before. |
+| A server that has pulled a replica since its restart stands for it, as it does for records | It weakens nothing, and covers replicas that leave or lose their disks after the power loss. It cannot help if one was lost before. |
+
+[A later entry](recovery-targets.md#gaps-after-a-power-loss) has what was built of that, and why most such gaps must stay.

@@ -40,6 +40,6 @@ The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scen
 | fails | 99.898 | 167.0 | 3,652 | 261 |
 | passes | 99.972 | 171.3 | 3,609 | 89 |
 
-**What is left.** The regression is gone, but four runs miss 99.9%, and their failed lookups were not kept. The first suspect is [bug 149](bug-149-slow-recovery.md): the scenario looks up expired content, which has a filter entry, and one suspect beside two wiped disks holds that. A simulated run at `--scale 0.3` had such failures.
+**What is left.** The regression is gone, but four runs miss 99.9%, and their failed lookups were not kept. In four simulated runs at `--scale 0.3`, 137 of 138 such failures were of announced content, which has a filter entry. In the traced run it had expired, and one suspect beside two wiped disks held it. [No safe rule](recovery-targets.md#expired-content-in-a-hold) can answer those lookups.
 
 **Test.** The scenario, which `make test` does not run.
