@@ -39,6 +39,8 @@ The median had another cause. A killed server withheld its coverage until it had
 
 The stores of that benchmark are equal, so its verifications are the cheapest possible. What remains of the silence is the filter's replay. The main job's filters have a sixth of those entries.
 
+A lookup that is already waiting needs a little longer. With 3 of 20 small servers killed and one started again, 20 of 20 ended with `NOT_FOUND`, but 9 only 0.66 to 1.43 s after that server had its lease. After a pause instead of a kill, all of 10 ended within 0.2 s. The cause was not traced.
+
 ## Why an intact store needs no verification
 
 A server verified after every unclean start because its disk might be a snapshot that is newer than its last accepted counter ([bug 13](bug-13-restored-disks.md)). Nothing on that disk can exclude it, but the kernel's memory can. With every confirmed write present, a restart differs from a pause only in what the server had not saved. It has forgotten views, which it treats as missed ones, and a fence, which its first grant replaces.
