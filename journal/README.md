@@ -22,6 +22,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 
 - [The sweep, renewal and flow control](announcing.md)
 - [Bulk calls of many providers](bulk-calls.md)
+- [Bulk calls beside slow servers](calls-beside-slow-servers.md)
 - [One table for a provider's unconfirmed ids](provider-backlog.md)
 - [Leases under random withdrawals](lease-designs.md)
 - [Signed withdrawals](signed-withdrawals.md)

@@ -21,8 +21,10 @@ On 128 machines, the providers added to it: their windows took busy cores for a 
 
 **Fix.** [Fewer requests, and paced retries](bulk-calls.md), beside cheaper writes and copies on the servers. The main job now stores all its ids.
 
-**What is left.** A timeout is for progress, so a call on saturated machines still outlasts it. In the run of 40 peers, the calls of 12,000 of 16,000 ids end within two timeouts, with 8.5 of 10 cores busy. Its simulated cost of 22 µs a copy is twice the present one, and was not changed.
+Calls also waited for [servers that no quorum needed, and for the pauses of those that one did](calls-beside-slow-servers.md).
 
-**Tests.** `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` is the run of 40 peers, and is expected to fail. It passes with ten times the speed.
+**What is left.** A timeout is for progress, so a call on saturated machines still outlasts it. In the run of 40 peers, every call ends within two timeouts with 8 of 12 seeds, where none of 4 did before. With the others, a call takes up to 140 s, or up to two have not ended with the run. The limit is CPU time: about 8 of 10 cores are busy, and the last call ends at 198 s or later with every seed, of which the offers take 80 s. The simulated cost of 22 µs a copy is twice the present one, and was not changed.
 
-**Cost.** None.
+**Tests.** `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` is the run of 40 peers. It is allowed to fail, since any change of the timing acts like another seed. `test/sim/announce/stragglers_test.go` has a test for each wait.
+
+**Cost.** A call beside busy servers leaves up to a quarter of its copies to repair.

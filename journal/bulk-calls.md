@@ -2,7 +2,7 @@
 
 Problem: in the main job, 5,000 providers write 60 million ids to 1,800 servers. Each call meets nearly every server for the first time. On 128 machines, a call of 10,000 ids took 94 to 250 s, 3,000 calls never ended, and restarts then started 70,000 `Extend`s a second.
 
-Figures are single runs in the simulator, unless noted.
+Figures are single runs in the simulator, unless noted. [A later entry](calls-beside-slow-servers.md) replaces the rules for late samples and for blocking writes, and removes the slowdowns that this one ends with.
 
 ## The floor
 

@@ -73,7 +73,7 @@ func TestBulkCallsEndWithinTwoTimeoutsAfterASplit(t *testing.T) {
 	if endedCount == 0 {
 		t.Fatal("no call has ended in time, even before the split")
 	}
-	// About half of the seeds pass, so any change of the timing can reverse the result.
+	// A third of the seeds fail, so any change of the timing can reverse the result.
 	knownbug.AllowFailure(t, 9, func(t testing.TB) {
 		if endedCount != idCount {
 			t.Errorf("the calls of %d of %d ids ended within %v", endedCount, idCount, 2*timeout)
