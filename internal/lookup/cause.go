@@ -47,11 +47,11 @@ func (s *directSearch) findCause(state *server, isHeld bool) cause {
 		return causeGap
 	case state.received == nil:
 		return causeSilent
-	case !state.isLeased:
+	case !state.lastReply.isLeased:
 		return causeUnleased
 	case state.received.ViewEpoch != s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
 		return causeOutdated
-	case !state.isBlocker && s.tracker.HasLapsed(&state.Server):
+	case !state.lastReply.isBlocker && s.tracker.HasLapsed(&state.Server):
 		return causeLapsed
 	case isHeld || len(s.view.Suspects) > 0 && !state.GetEvidence().HasStanding(): // servers also hold the suspects' earlier keys
 		return causeHeld

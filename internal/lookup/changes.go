@@ -38,7 +38,7 @@ func (s *directSearch) pollReplica() {
 func (s *directSearch) listUncounted() (uncounted []*server) {
 	gaps := s.tracker.JudgeGaps()
 	for _, state := range s.replicas {
-		if !state.isWaiting && s.hasAnswered(state) && !s.tracker.IsCounted(&state.Server, gaps) {
+		if !state.isWaiting() && s.hasAnswered(state) && !s.tracker.IsCounted(&state.Server, gaps) {
 			uncounted = append(uncounted, state)
 		}
 	}
@@ -72,6 +72,6 @@ func (s *directSearch) needsHandover(state *server, reply *routing.Reply) bool {
 // view that is still being fetched, or the replica is being read again.
 func (s *directSearch) isFollowingChange() bool {
 	return slices.ContainsFunc(s.replicas, func(state *server) bool {
-		return state.received != nil && (state.isWaiting || state.received.ViewEpoch > s.view.Epoch)
+		return state.received != nil && (state.isWaiting() || state.received.ViewEpoch > s.view.Epoch)
 	})
 }

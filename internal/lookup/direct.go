@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -20,46 +19,6 @@ const (
 	// wideAttempt is the attempt from which every keyspace is read in full.
 	wideAttempt = 2
 )
-
-// server is a search's exchange with one server.
-type server struct {
-	proof.Server
-	// isWaiting means that a read is in flight, and wasRead that one has been sent.
-	isWaiting, wasRead bool
-	// readTime is when the last read was sent.
-	readTime time.Duration
-	hopCount int
-	// received is the context of its last reply to a read, or nil.
-	received    *wire.Context
-	receiveTime time.Duration
-	// sourceRound is that in which it has been asked as a source, or zero.
-	sourceRound     sourceRound
-	minPrefixLength int
-	// filterRound is that in which it has been read again for its filter, or zero.
-	filterRound sourceRound
-	// lacksFilter means that its last reply had no answer of its filter, although the read asked for one.
-	lacksFilter bool
-	// isSourceDue means that it has not been asked as a source since the last retry.
-	isSourceDue bool
-	// isLocated means that the search has asked for the view of its region.
-	isLocated bool
-	// isRetried means that a read was repeated for lack of a reply, and has no answer yet.
-	isRetried bool
-	// hasReportedError means that it has answered its last read with an error other than overload.
-	hasReportedError bool
-	// isBlocker means that its last reply had no authority, not even a conditional one.
-	isBlocker bool
-	// isLeased is that of its last reply to a read.
-	isLeased bool
-	// hasKey means that it has replied to a read.
-	hasKey bool
-	// needsPages means that it has a page which the lookup lacks.
-	needsPages bool
-	// isFetching means that the read of that page is in flight.
-	isFetching bool
-	// isPaging means that its last page has a successor, whose read is in flight.
-	isPaging bool
-}
 
 // directSearch reads a keyspace that the reader speaks. It approaches the key until
 // it has the view of its region, reads the nearest replicas, and then the others
@@ -140,7 +99,9 @@ func (s *directSearch) pause(delay time.Duration) {
 	s.timer.Schedule(delay)
 	s.needsWalk = s.view == nil
 	for _, state := range s.replicas { // the lookup can outlast a refusal by every replica
-		state.wasRead = state.isWaiting || state.received != nil
+		if state.readState == readEnded && state.received == nil {
+			state.readState = readUnsent
+		}
 	}
 	s.hasAskedAll = false
 }

@@ -66,7 +66,7 @@ func (s *directSearch) handleMissingPage(missing deferredReply) {
 		s.fetchPage(missing.from, missing.previous)
 		return
 	}
-	state.isWaiting = true
+	state.readState = readPending
 	s.deferredReplies = append(s.deferredReplies, missing)
 }
 
@@ -78,7 +78,7 @@ func (l *lookup) resumeDeferredReplies() {
 			direct.deferredReplies = nil
 			for _, deferred := range replies {
 				state := direct.getServer(deferred.from)
-				state.isWaiting, state.isPaging = false, false
+				state.readState, state.isPaging = readEnded, false
 				direct.handleRead(deferred.from, deferred.reply, deferred.previous, deferred.traced)
 			}
 		}

@@ -27,7 +27,7 @@ func (s *directSearch) needsFilters() bool {
 func (s *directSearch) isBlocked() bool {
 	blockerCount := 0
 	for _, state := range s.replicas {
-		if state.isBlocker && state.isLeased && state.received != nil && state.received.ViewEpoch == s.view.Epoch {
+		if state.lastReply.isBlocker && state.lastReply.isLeased && state.received != nil && state.received.ViewEpoch == s.view.Epoch {
 			blockerCount++
 		}
 	}
@@ -44,7 +44,7 @@ func (l *lookup) isBlocked() bool {
 
 // mayGetReply reports whether a read is in flight or waits for a prekey.
 func (s *directSearch) mayGetReply() bool {
-	return s.prekeyFetch == prekeysAwaited || slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting })
+	return s.prekeyFetch == prekeysAwaited || slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting() })
 }
 
 // askFilters reads the replicas again whose replies lack a current answer of their filters, while those can
@@ -57,9 +57,9 @@ func (s *directSearch) askFilters(isRetry bool) {
 	possibleCount := 0
 	for _, state := range s.replicas {
 		switch verdict, isLeased := s.tracker.JudgeFilter(&state.Server); {
-		case verdict == proof.FilterUnknown && !state.isWaiting && state.received != nil && !state.lacksFilter:
+		case verdict == proof.FilterUnknown && !state.isWaiting() && state.received != nil && !state.lastReply.lacksFilter:
 			unknown = append(unknown, state)
-		case verdict == proof.FilterUnknown && state.isWaiting, isLeased:
+		case verdict == proof.FilterUnknown && state.isWaiting(), isLeased:
 			possibleCount++
 		}
 	}
@@ -85,13 +85,13 @@ func (s *directSearch) askSmallQuorum() bool {
 	}
 	isWaiting := false
 	for _, state := range s.replicas[:count] {
-		if _, isLeased := s.tracker.JudgeFilter(&state.Server); state.wasRead && !state.isWaiting && !isLeased {
+		if _, isLeased := s.tracker.JudgeFilter(&state.Server); state.readState == readEnded && !isLeased {
 			return false
 		}
-		if !state.wasRead {
+		if state.readState == readUnsent {
 			s.read(state.Endpoint, nil, true)
 		}
-		isWaiting = isWaiting || state.isWaiting
+		isWaiting = isWaiting || state.isWaiting()
 	}
 	return isWaiting || s.getProof() == proof.Exhaustive
 }

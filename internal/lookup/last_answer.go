@@ -7,7 +7,7 @@ import (
 )
 
 // isMissing reports whether a replica is silent or has no lease, as during a restart.
-func (state *server) isMissing() bool { return state.received == nil || !state.isLeased }
+func (state *server) isMissing() bool { return state.received == nil || !state.lastReply.isLeased }
 
 // lacksOneAnswer reports whether a leased reply of any missing replica would give the search as many
 // as an absence quorum. The others have replied, so no overload explains the silence.
@@ -39,7 +39,7 @@ func (s *directSearch) pursueLastAnswer() {
 	}
 	for _, state := range s.replicas {
 		switch remaining := state.readTime + flow.CriticalInterval - s.router.Uptime(); {
-		case !state.isMissing() || state.isWaiting || !state.wasRead:
+		case !state.isMissing() || state.readState != readEnded:
 		case remaining > 0:
 			s.timer.Schedule(remaining)
 		case l.tryPeerRetry():

@@ -16,7 +16,7 @@ func (l *lookup) isSilent() bool {
 }
 
 func (s *directSearch) hasOverdueRead() bool {
-	if s.walk == nil && len(s.replicas) > 0 && s.replicas[0].isWaiting {
+	if s.walk == nil && len(s.replicas) > 0 && s.replicas[0].isWaiting() {
 		if roundTrip, _ := s.router.EstimateRoundTrip(s.replicas[0].Endpoint); s.lookup.getAge() >= max(firstReadDelay, overdueRoundTripCount*roundTrip) {
 			return true
 		}

@@ -36,7 +36,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *routing.Query,
 		s.viewRequests.Remove(from)
 	}
 	if query.Read != nil {
-		state.isWaiting, state.isPaging = false, false
+		state.readState, state.isPaging = readEnded, false
 		state.hasKey = state.hasKey || err == nil
 		failure, isAnswered := errors.AsType[*wire.Failure](err)
 		state.hasReportedError = isAnswered && failure.Reason != wire.FailureBusy
@@ -109,7 +109,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		state.received, state.needsPages = nil, true
 		return
 	}
-	state.received, state.receiveTime, state.isLeased = &reply.Context, s.router.Uptime(), reply.IsLeased
+	state.received, state.receiveTime, state.lastReply.isLeased = &reply.Context, s.router.Uptime(), reply.IsLeased
 	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
 	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: getReadPrefixLength(reply), Page: page}
 	if previous != nil {
@@ -117,11 +117,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	}
 	hadGap := state.GetEvidence().IsReplica() && state.GetEvidence().HasStanding()
 	judged := s.tracker.AddRead(&state.Server, read)
-	if state.isBlocker && judged.IsReplica() {
+	if state.lastReply.isBlocker && judged.IsReplica() {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
 	}
-	state.isBlocker = !reply.Authoritative.Contains(s.position) && (reply.Standing == nil || !reply.Standing.Conditional.Contains(s.position))
-	state.lacksFilter = reply.Filter == nil && reply.Query.Read.NeedsFilter
+	state.lastReply.isBlocker = !reply.Authoritative.Contains(s.position) && (reply.Standing == nil || !reply.Standing.Conditional.Contains(s.position))
+	state.lastReply.lacksFilter = reply.Filter == nil && reply.Query.Read.NeedsFilter
 	switch {
 	case read.IsTruncatedBeforeKey(), read.IsFilterTruncated() && reply.Query.Prefix.Len() < keyfilter.BitCount && !l.hasProvider():
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
@@ -156,7 +156,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 			s.followCatchUp()
 		}
 	}
-	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {
+	if s.needsHandover(state, reply) && !state.isWaiting() && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)
 	}
 }

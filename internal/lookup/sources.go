@@ -33,10 +33,10 @@ func (s *directSearch) askSources() {
 				continue
 			}
 			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return state.HasWitness(source.Witness) })]
-			if state.isWaiting && state.isSourceDue && source.IsListed {
+			if state.isWaiting() && state.isSourceDue && source.IsListed {
 				s.locateSource(state)
 			}
-			if !state.isWaiting && (state.sourceRound != round || isNeeded && state.isSourceDue && s.lookup.tryRetry()) {
+			if !state.isWaiting() && (state.sourceRound != round || isNeeded && state.isSourceDue && s.lookup.tryRetry()) {
 				state.sourceRound, state.isSourceDue = round, false
 				s.read(state.Endpoint, nil, true)
 			}
@@ -56,7 +56,7 @@ func (s *directSearch) locateSource(state *server) {
 }
 
 func (s *directSearch) isAwaitingSources() bool {
-	return slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting && state.sourceRound.viewEpoch != 0 })
+	return slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting() && state.sourceRound.viewEpoch != 0 })
 }
 
 // retrySources asks the missing sources again, the replicas that named no sources,

@@ -94,7 +94,7 @@ func (s *directSearch) endPrekeyFetch() {
 	}
 	s.prekeyFetch = prekeysDone
 	for _, state := range s.replicas {
-		if s.hasAskedAll && !state.wasRead {
+		if s.hasAskedAll && state.readState == readUnsent {
 			s.read(state.Endpoint, nil, true)
 		}
 	}
