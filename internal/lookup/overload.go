@@ -25,8 +25,6 @@ const (
 	// silentRetryCost is for the retransmissions and relayed attempts of a read that
 	// repeats one without a reply.
 	silentRetryCost = 3
-	// occasionalInterval is the mean time between lookups from which a peer is occasional.
-	occasionalInterval = 3 * busyInterval / 2
 	// minRunTime, or half of a shorter timeout, is what a lookup needs in order to start.
 	minRunTime = DefaultTimeout / 8
 )
@@ -55,8 +53,6 @@ type overload struct {
 	paidCount int
 	// hasLongTimeout means that the caller prefers a late answer to an early refusal.
 	hasLongTimeout bool
-	// isOccasional means that the peer's lookups are too rare to be an excess, so only a confirmed overload ends one.
-	isOccasional bool
 	// firstRefuser is the first server that has refused priority.
 	firstRefuser     identity.PeerID
 	hasSecondRefuser bool
@@ -83,7 +79,7 @@ func (l *lookup) start() (cancel func()) {
 	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
 	l.timer.Schedule(l.getStartDeadline())
 	refuse := l.timer.Expedite
-	if l.hasLongTimeout, l.isOccasional = l.options.isTimeoutLong(), l.interval >= occasionalInterval; l.hasLongTimeout || l.isOccasional {
+	if l.hasLongTimeout = l.options.isTimeoutLong(); l.hasLongTimeout {
 		refuse = nil
 	}
 	if l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse); !l.isAdmitted && !l.isBridged {
@@ -131,9 +127,7 @@ func (l *lookup) admit(release func()) {
 	l.startSearches()
 }
 
-func (l *lookup) canShed() bool {
-	return !l.hasLongTimeout && !l.isOccasional && l.Router.Limiter.IsOverloaded()
-}
+func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.Limiter.IsOverloaded() }
 
 // isOverloadConfirmed reports whether the servers say that an excess has lasted, and this peer's own lookups are too few to cause it.
 func (l *lookup) isOverloadConfirmed() bool {
