@@ -153,6 +153,24 @@ The question: was run 4 worse because of its machines or its code? The same bina
 
 The last machines of both waves were the busiest, at 85% against about 65%.
 
+## Run 6: `93fde5e`, 124 machines of 4 cores
+
+The question: is the p99 in the waves within twice the calm one, now that [a restarted server answers sooner](restart-waves.md), and do bulk calls still end in a tail?
+
+It finished the migration without a violation, answered **99.999%** of the lookups outside faults, and stored 60.56 million ids. The network was back at 99.9% at once after the split, and 5.1 s after the power loss. One stored id is a suspected loss: its only lookup after the power loss was `UNAVAILABLE`. The second wave met the target for the p99, and the first missed it with 2.5 times.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Last tenth: busy, stolen, % |
+|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 72 | 4, 9, 4, 1, 83 | 13, 2 |
+| Bulk writes | 300 | 422 | 431 | 444 | 35, 31, 6, 3, 25 | 67, 12 |
+| First wave | 100 | 106 | 133 | 657 | 35, 27, 5, 3, 31 | 71, 19 |
+| Recovery from the split | 10 | 0 | 12 | never | 41, 26, 5, 1, 27 | 80, 4 |
+| Second wave | 70 | 61 | 77 | 293 | 48, 27, 4, 2, 20 | 83, 9 |
+| New-only reaches the peers | 15 | 25 | 27 | 28 | 14, 18, 3, 2, 64 | 35, 1 |
+| Recovery from the power loss | 10 | 1 | 24 | 90 | 22, 22, 4, 2, 51 | 42, 3 |
+
+Only 9 lookups failed outside faults, so each of the late recoveries is a single lookup.
+
 ## What stands in the way
 
 - **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
