@@ -8,6 +8,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 
 - [Lookups near the floor](lookup-latency.md)
 - [All replicas at once, and answers from memory](fan-out.md)
+- [What the slowest lookups wait for](slowest-lookups.md)
 - [Reads in the first packet](prekeys.md)
 - [Routing: reaching the true closest servers in a sparse keyspace](routing.md)
 - [Rejoining after all known addresses change](rejoin.md)

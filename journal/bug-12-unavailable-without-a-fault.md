@@ -20,6 +20,15 @@ State: partly fixed; the rest tried and failed
 
 **What is left.** The [survey of seeds](seed-survey.md#failed-calls-outside-faults) traces most failed calls to lasting damage, such as lost disks ([bug 16](bug-16-mass-loss-blocks-absence.md)) or too few servers. It was not repeated. One rule remains: an absence quorum needs answers under one view, so it fails while views change faster than the reader's round trip. `TestDistantReaderProvesAbsenceWhileEachEpochHasAJoin` shows that. Also counting the answers under earlier views with the same replica set was tried, and the test still failed.
 
+**The limit.** With production timers and the default timeout, one server joined the key's half of its region in each epoch of 1 s, the fastest that a view can change. Simulated, with 5 lookups in each of 4 seeds:
+
+| Round trip | `NOT_FOUND`, of 20 | The slowest of those |
+|---|---|---|
+| 330 ms, the longest between continents | 20 | 1.3 s |
+| 600 ms | 20 | 3.9 s |
+| 1 s | 17 | 7.1 s |
+| 2 s | 3 | 5.5 s |
+
 **An attempt across replica sets.** The commit "Accept an absence quorum under a superseded view" let a view V have the quorum if 18 of its replicas had authority under V or a later view, and 18 servers under V or an earlier one. With the default timeout, 10 of 10 seeds then proved absence in that wave of joins, after 5 to 8 round trips, against 2 of 10. It was taken back:
 
 - It is less safe. Let U, V and S be consecutive views, each with one join, and let an unconfirmed record be on the newcomer of S and on two silent servers. 17 replicas still answer under V, the server that V displaced under U, and the newcomer of V under S. Both counts are 18, so the lookup can end `NOT_FOUND` before it reads the holder. The present rule has 17 answers under V, and goes on. This case was derived by hand: the quorum model has no servers with stale views.

@@ -53,7 +53,6 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 - In one of seven runs with crashes, wipes and pauses on real processes, a server was not running at the end. No log had an error, the logs were not kept, and 12 more restarts did not repeat it.
 - In one of six runs, 8 lookups of stored ids were `UNAVAILABLE` after servers were replaced. It did not recur.
 - While 30 servers joined 30 others on 3 cores, readers at 4% of capacity refused 2 to 4% of their lookups, in both of two runs.
-- `simulated-overload-clients.json` collapsed to no answers, before and with the first draft of the new limiter. It was not run again.
 - `TestChurnIsNoSplit` held 0.74% of the keys after 18 h, where an earlier run had 0.05% after 24 h.
 - A lowered `record_lifetime` was not tested against the key filter on real processes.
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
