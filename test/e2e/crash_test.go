@@ -25,6 +25,7 @@ func TestKillingEveryProcessLosesNoStoredRecord(t *testing.T) {
 	peers := network.getStatus().Peers
 	records := provideRecords(t, 25, providers...)
 	network.sendSignal(syscall.SIGKILL, peers...)
+	removeVolatileWatermarks(t, peers...) // only the second restart finds the stores intact
 
 	// The providers stay down, so that a re-announce cannot hide a loss.
 	others := peers.Filter(func(peer devnet.Peer) bool { return !slices.Contains(providers, peer) })

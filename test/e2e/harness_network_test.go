@@ -155,10 +155,11 @@ func (n *testNetwork) addPeers(role config.Role, version keyspace.Version, count
 	return n.getPeers(role).Filter(func(peer devnet.Peer) bool { return slices.Contains(names, peer.Name) })
 }
 
-// killPeers crashes peers with SIGKILL and waits until they have exited.
+// killPeers crashes peers with SIGKILL and waits until they have exited. As in a loss of power, their next start is unclean.
 func (n *testNetwork) killPeers(peers ...devnet.Peer) {
 	n.t.Helper()
 	n.runDevnet("stop", append([]string{"--kill"}, devnet.Peers(peers).Names()...)...)
+	removeVolatileWatermarks(n.t, peers...)
 }
 
 // sendSignal signals the current processes of peers, which must be running.

@@ -16,6 +16,7 @@ func TestLeaderNamesTheAffectedKeysAndTheCommandAfterAPowerLoss(t *testing.T) {
 	providers, readers := network.getClientPairs()
 	records, servers := provideRecords(t, 5, providers...), network.getPeers(roleServer)
 	network.sendSignal(syscall.SIGKILL, servers...)
+	removeVolatileWatermarks(t, servers...)
 	network.tryDevnet("start", append([]string{"--ready-timeout", "5s"}, servers[1:].Names()...)...)
 
 	var leader devnet.Peer
