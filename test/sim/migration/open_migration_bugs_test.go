@@ -6,10 +6,12 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -45,6 +47,30 @@ func TestOldProviderSendsNoMultihashInNewOnly(t *testing.T) {
 	knownbug.ExpectFailure(t, 21, func(t testing.TB) {
 		if len(counts) > 0 {
 			t.Errorf("messages with a multihash: %v", counts)
+		}
+	})
+}
+
+func TestFalseLeaseCausesNoRefusalAfterAStepBack(t *testing.T) {
+	n := simtest.NewNetwork(t, 22, 22)
+	n.MoveToNewOnly()
+	content := n.Store(n.NewClient, 1)[0]
+	n.ExpectOutcome(n.OldClient, content, lookup.VersionRefused)
+	faultyServer := n.GetReplicas(simtest.OldVersion, content)[0]
+	faultyServer.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		faultyServer.Peer.HandleRequest(caller, request, func(message wire.Message) {
+			if reply, isReply := message.(*wire.QueryReply); isReply {
+				reply.IsLeased = true
+			}
+			send(message)
+		})
+	}))
+	n.Partition([]*simulation.Node{faultyServer, n.OldClient})
+	n.MustExecute(policy.CommandStepBack)
+	n.WaitForReportedPhase(migration.PreferNew)
+	knownbug.ExpectFailure(t, 320, func(t testing.TB) {
+		if result := n.OldClient.Find(content); result.Outcome == lookup.VersionRefused {
+			t.Errorf("the lookup ended %s, expected %s or %s", result.Outcome, lookup.Unavailable, lookup.Found)
 		}
 	})
 }
