@@ -35,6 +35,9 @@ const (
 	MaxStoreSize = 56_000
 	// fullServerMemory is how long short transfers ask for room after a server had none.
 	fullServerMemory = time.Minute
+	// minQueueSampleCount is the samples in a row beyond maxLateness that take the window below jitterWindow.
+	// A queue on the link delays every packet, and a busy server only its own.
+	minQueueSampleCount = 3
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
 	rateCheckInterval = time.Second
 )
@@ -60,6 +63,8 @@ type Throttle struct {
 	limit                     int
 	// score is high while nearly all samples are prompt.
 	score int
+	// queueSampleCount is the latest samples in a row that were beyond maxLateness.
+	queueSampleCount int
 	// hasMetQueue means that score has been low once. The window then grows by a quarter instead of doubling.
 	hasMetQueue bool
 	// unprobedSize is the bytes that were sent since the last probe.
@@ -194,6 +199,9 @@ func (t *Throttle) takeProbedSize(size int) (probedSize int) {
 func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, holdMilliseconds uint32, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
 	lateness := t.meter.measureLateness(server, t.getLinkRoundTrip(sendTime, holdMilliseconds), t.getWindowShare() == minStoreSize)
+	if t.queueSampleCount++; lateness <= maxLateness {
+		t.queueSampleCount = 0
+	}
 	if size > 0 {
 		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {
@@ -240,7 +248,7 @@ func (t *Throttle) halveLimit() {
 // decreaseLimit weighs long delays most on a slow link. On a fast one they come mostly from schedulers.
 func (t *Throttle) decreaseLimit(lateness, size int) {
 	floor := min(t.limit, jitterWindow)
-	if lateness > maxLateness && t.capacity.getSize() < contendedStoreSize {
+	if t.queueSampleCount >= minQueueSampleCount && t.capacity.getSize() < contendedStoreSize {
 		floor = minWindow
 	}
 	lateness = min(lateness, maxLateness)

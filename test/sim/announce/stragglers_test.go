@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -130,5 +131,26 @@ func TestWriteThatAStepAddsRanksByTheAgeOfItsCall(t *testing.T) {
 	hasStepped = true
 	if !n.WaitUntil(time.Minute, func() bool { return isDone }) || len(ages) == 0 || slices.Min(ages) < minAge {
 		t.Errorf("the call has isDone %v and the ages %v in v2, expected it to end with ages of at least %v", isDone, ages, minAge)
+	}
+}
+
+// Each server gets one small request, so no delivery shows that the link is fast. The first call gives the provider its baselines.
+func TestDelaysOfSomeServersDoNotSerializeACall(t *testing.T) {
+	const callCount, maxDuration = 24, 50 * time.Second // 80 s with one request at a time
+	n := simtest.NewNetwork(t, 100, 0, simtest.UseProductionLifetime)
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return 25 * time.Millisecond, true }
+	n.Store(n.OldClient, 400)
+	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
+		if to == n.OldClient.Endpoint && n.Random().IntN(4) == 0 {
+			return 100 * time.Millisecond, true
+		}
+		return 25 * time.Millisecond, true
+	}
+	startTime := n.Elapsed()
+	for range callCount {
+		n.Store(n.OldClient, 300)
+	}
+	if duration := n.Elapsed() - startTime; duration > maxDuration {
+		t.Errorf("%d calls took %v, expected at most %v", callCount, duration, maxDuration)
 	}
 }
