@@ -24,7 +24,7 @@ The scenario itself has 5,000 clients, which share their machines with the serve
 | the steps above | 15 | 0 | 51% |
 | Refused queries back off like unanswered ones, and a gap of dropped requests ends no lasting overload | 110 | 58 | 95% |
 
-**The scenario still missed its target** ([later steps](slowest-lookups.md#recovery-from-an-overload) meet it narrowly), and the goodput is a third of the capacity or less. Until the last step, each refusal ended a client's silence and so bought it about 7 more queries.
+**The scenario still missed its target** ([later steps](slowest-lookups.md#recovery-from-an-overload) meet it in some runs), and the goodput is a third of the capacity or less. Until the last step, each refusal ended a client's silence and so bought it about 7 more queries.
 
 ## What stands in the way
 

@@ -89,7 +89,7 @@ After 5% of the machines lost power in the fifth full-size run, 2.3% of all read
 | One lasting refusal confirms an overload if no server has served the client for 2.5 s | 99.9% | 14,844 |
 | Thresholds fall faster on shared cores; a lookup awaits the reply to a query that has just been sent | 100%, also with seed 2 | 15,313 |
 
-The faster thresholds had gained nothing as a first step, since the load was real. **The scenario passes narrowly:** a later commit failed it by 2 lookups of 2,226. During the two overloads the servers answer 160 and 75 lookups a second, of a capacity of about 330, so [that target](occasional-clients.md#what-stands-in-the-way) stays missed.
+The faster thresholds had gained nothing as a first step, since the load was real. **The scenario does not pass reliably.** Two later commits failed it, by 2 and by 7 lookups of 2,226; the second, `70a5b7fa`, passed with traces, which keep calls from sharing a lookup. The margin is small: servers refuse for 1 to 3 s after the load has ended, and a client that is refused then backs off for 3 s more. During the two overloads the servers answer 160 and 75 lookups a second, of a capacity of about 330, so [that target](occasional-clients.md#what-stands-in-the-way) stays missed.
 
 **Rejected: occasional clients refuse none of their own lookups** (`077b8ff9`). In one run of `scale.json`, 94 of 228 failures were such refusals. A simulated copy with 1,100 peers answers everything down to some CPU speed, and 93.8% at a speed that is 5% lower.
 
