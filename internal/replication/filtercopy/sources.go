@@ -30,7 +30,12 @@ func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
 		sources = mergeSources(sources, c.ListReplicas(past.View, gap.Keys))
 	}
 	for i := range sources {
-		sources[i].Keys = sources[i].Keys.Subtract(c.evidence.getCoveredKeys(sources[i].Endpoint.ID, gap.Epoch))
+		countedKeys := c.evidence.getCoveredKeys(sources[i].Endpoint.ID, gap.Epoch)
+		if member := c.Member.GetView().FindMember(sources[i].Endpoint.ID); member != nil {
+			// A pull of every present replica needs the listed disk, whatever a former one covers.
+			countedKeys = countedKeys.Intersect(c.evidence.getPulledKeys(member, gap.Epoch))
+		}
+		sources[i].Keys = sources[i].Keys.Subtract(countedKeys)
 	}
 	return slices.DeleteFunc(sources, func(source replica.Neighbor) bool {
 		return source.Keys.IsEmpty() || c.probed[source.Endpoint.ID] || slices.ContainsFunc(c.running, func(p *pull) bool { return p.server == source.Endpoint })

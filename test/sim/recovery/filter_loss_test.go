@@ -63,3 +63,17 @@ func TestNoFilterStandsForAReplicaThatNobodyHasPulled(t *testing.T) {
 	expectFilterGapFor(n, time.Minute, n.AddPeer(config.RoleServer, simtest.OldVersion))
 	expectFilterGapFor(n, 0, servers[1])
 }
+
+// The first server starts early, so its former disk covers epochs in which the others were still down.
+func TestReplacedDiskIsPulledAlthoughItsFormerOneCoversTheGap(t *testing.T) {
+	n := newCoveredNetwork(t, 19)
+	servers, entry := losePowerWithEntryOnFirst(n)
+	servers[0].Start()
+	n.Run(n.Config.MembershipLease / 2)
+	simtest.Start(servers[1:18]...)
+	expectFilterGapFor(n, 30*time.Second, servers[1])
+	simtest.RestartWiped(servers[0])
+	n.Run(n.Config.MembershipLease)
+	servers[18].Start()
+	expectCoverageWithEntry(n, entry, servers)
+}
