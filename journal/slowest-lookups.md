@@ -1,6 +1,6 @@
 # What the slowest lookups wait for
 
-The medians of lookups were at their floors, and most p99 targets were missed. This entry has each target, what traces of the slowest 1% showed, and the attempts. The traces came from temporary code that set `Options.IsTraced` in the simulator. **All figures are simulated**, in one run for each seed, as p50/p99 in ms. [Performance](../docs/performance.md) has those of real sockets.
+The medians of lookups were at their floors, and most p99 targets were missed. This entry has each target, what traces of the slowest 1% showed, and the attempts. The traces came from temporary code that set `Options.IsTraced` in the simulator. Times are p50/p99 in ms. **Figures are simulated**, in one run for each seed, unless they say otherwise.
 
 ## Targets
 
@@ -12,12 +12,24 @@ The medians of lookups were at their floors, and most p99 targets were missed. T
 | client, not found | 285/450 | 283/453; old readers 252/584. Larger copy: 284/505 and 252/442. | [p99 missed](#clients) |
 | warm gateway, not found | 250/380 | 262/431 and 263/431 | [missed](#gateways) |
 | … with one keyspace, seeds 1 to 3 | 215/335 | 211/331, 211/331, 221/332 | p99 met; p50 in two seeds |
-| … with an absence quorum of 12, seeds 1 and 2 | below 185/320 | 181/321, 182/302 | p50 met; p99 in one seed |
+| … with an absence quorum of 12, seeds 1 and 2 | below 185/320 | 181/321, 182/302 | p50 met; p99 in one seed, and in none against the later `fullrt` run below |
 | cold client, p99 to the first provider | 700 | 837, of 694 lookups | [missed](#cold-clients) |
 | not found while v2 is complete and v1 is written (`lookup-complete.json`) | none | client 346/645, gateway 322/552 | two rounds in series, [for privacy](bug-316-prefetch-sends-a-v1-prefix.md) |
 | stored content after a crash at 70% of the capacity | twice the calm p99 | 3.8 to 8.3 times | [missed](bug-311-slow-first-provider-after-a-crash.md) |
 
 The two rows with one keyspace use 1,000 servers that start in new-only, and 6 gateways at 180 lookups/s.
+
+On real sockets, in three runs of `3b10e98a` that alternated with `9970e67`, with no wrong answer and no failed lookup ([method](../docs/performance.md)):
+
+| Figure | `9970e67` | `3b10e98a` | |
+|---|---|---|---|
+| client, first provider | 64/285-375 | 37-38/143-146 | met |
+| client, not found | 533-548/948-1,042 | 286-289/497-546 | missed |
+| gateway, not found | 273/546-705 | 255-273/433-476 | missed |
+| cold client, p99 | 985-1,444 | 678, 724, 871 | missed in two runs |
+| `flash-crowd.json`, other keys' p99 over calm; at most 1.5 | not run | 0.99-1.00 | met |
+
+A lookup's traffic rose from 8.8-10.3 kB to 12.5-15.2 kB. Warm `fullrt` took 183/245 ms for absence in one run of that machine, so the quorum of 12 matches its median, and not its p99.
 
 | Other promise | Fix or cause | Test |
 |---|---|---|
