@@ -78,9 +78,21 @@ Such sketches now share a request, up to 16 of them. A filter's pull prefers ano
 
 The first acts on returns too, and was not measured apart there. Front-coding the keys of a batch would save about 4 B an entry. It was not built, since it changes every write for 3% of the bytes.
 
+## Results
+
+| Figure | `9970e67`, from a profile on other cores | `3b10e98a`, three runs on a separate machine | Target |
+|---|---|---|---|
+| Join: CPU time a copy | 141 µs | 15.6 to 17.8 µs | 12: missed |
+| Join: bytes a copy | 255 B | 149 to 150 B | 150: met, without a margin |
+| Join: until ready | 70 s | 12 s | 15: met |
+| Return: CPU time | 88 s | 11.1 to 12.8 s | 4: missed |
+| Return: bytes | 20 MB | 6.6 to 7.2 MB | 5: missed |
+
+The two columns did not alternate, and the first has no key filter. `9970e67` lacks `BenchmarkCatchUp`, but runs it with the three test files of `022b6e9b`, less the case for `disk.MarkerName`. That was tried only with 20,000 entries.
+
 ## What stands in the way
 
-The profiles are of that run, and include about 3 s of the servers' idle work.
+The profiles are of the run under `perf`, which took 22 µs a copy, and include about 3 s of the servers' idle work.
 
 | Target | Limit |
 |---|---|
