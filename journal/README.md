@@ -123,6 +123,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 
 ## Measured runs
 
+- [Figures of earlier commits](earlier-figures.md)
 - [Baseline](baseline.md)
 - [Comparing with go-libp2p-kad-dht](comparison.md)
 - [Biases of the comparison, and the figures without them](harness-biases.md)
