@@ -10,15 +10,15 @@ The [key filter](key-filter.md) was to keep never-announced content definite aft
 | 99% after 25% | **met**: 99.77% of 4,266 | the same |
 | 96% beside a split of 30% | **met**: 98.95% of 4,277 | the same |
 | Stored content is `FOUND`, with a p99 within 2× of calm | **met** in the simulator: all found; at most 166 ms against 135 ms | the same four runs, before and after the first 30 s; time to the first provider |
-| 99.99% at 30% crashes an hour | **met**: no sampled key was held and without a filter quorum in 36 h; 0.064% were held | `TestChurnIsNoSplit -full-soak`, 60,000 servers. It models the membership only. |
-| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.32% of 58,797; 99.70% of 53,269 without the seeds that destroy most disks of a key | only 754 seeds, from 4400000, at `26fc64f8` |
+| 99.99% at 30% crashes an hour | **met**: no sampled key was held and without a filter quorum in the first 42 h of 48; 0.083% were held | `TestChurnIsNoSplit -full-soak`, 60,000 servers. It models the membership only. |
+| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.24% of 285,453; 99.67% of 261,493 without the seeds that destroy most disks of a key | 3,600 seeds from 4320000 and 4330000, in batches of 100 without a violation, at commits from `26fc64f8` on |
 | The six scripts of recovery on real processes | **missed**: 5 pass | one run each, on 4 shared cores |
 | `faults.json`, 5 of 5 | **missed**: [2 of 6](bug-313-faults-scenario-got-worse.md) | real sockets, at `1f59557` |
 | `load.py`, 5 of 5 | **missed**: 3 of 5 at `26fc64f8` | seeds 1 to 5, 100 servers on 6 cores each |
 
 The script that fails replaces half of a network of 12, which [no safe rule allows](operator-remedies.md#replacements-in-a-small-network). The script of a power loss passes only because it kills processes, whose [restarts are intact](../docs/storage.md#intact-restarts). After a real power loss with one dead server, [the wait remains](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return).
 
-On real processes, a complete list of providers has a p99 of 1.6 s between a mass loss and the removals, since it waits for the dead replicas.
+On real processes, a complete list of providers has a p99 of 1.6 s between a mass loss and the removals, probably since it waits for the dead replicas. In the hold that follows, the p99 was 56 ms against 18 ms before the loss. That one run shared its cores with two others, so the factor of 2 is not shown there.
 
 ## Gaps after a power loss
 
@@ -40,9 +40,11 @@ In seed 1, four disks were wiped 3 s after the restart, and a pull counts only a
 | Q pulled disks and every present replica suffice, once the records are verified and not held | Rejected. It would apply to all three rows. The model has no holds, and finds a false absence without that condition. With it, the case below remains. |
 | Short first deadlines, which a second round extends once coordinators have accepted the acknowledging disks again | Not tried. A rollback could then lose only a short deadline, so the gap would end with the wait for the records. It changes every refresh. |
 
+A tester, a model, ran both rules on real processes, and 1 of 10 runs with a wiped disk kept its gap. So did 6 of 24 simulated runs with staggered starts. The former disk covered the gap's epoch, so nobody pulled the new one, which the pull of every present replica needs. With that fixed, 60 of 60 simulated runs pass, and `TestReplacedDiskIsPulledAlthoughItsFormerOneCoversTheGap` fails without it. In 10 further real runs on saturated cores, 399 of 400 absent lookups were `NOT_FOUND`; the other was not traced.
+
 **The limit.** In run A, 4 replicas are wiped just after a power loss of all. In run B, those 4 and 7 others had acknowledged an intent, and the 7 are rolled back to snapshots. The provider then stores its record on 3 servers, which are cut off. The remaining disks are the same in both runs. A wants `NOT_FOUND`, and promise 5 forbids it in B. The present rule accepts this only if all 11 are rolled back.
 
-A machine that runs `load.py` must also have cores to spare. With 64 to 100 servers on 4 to 6 cores, three runs ended with 51 to 72 processes unready. In the profiled one the cores were saturated throughout, and a restarted server took 80 s and 32 attempts to copy 334 records. After the faults, the coverage of copies took 15% of the CPU time, and the rest of the profile was flat. Each attempt now computes a source's coverage once.
+A machine that runs `load.py` must also have cores to spare. With 64 to 100 servers on 4 to 6 cores, three runs ended with 51 to 72 processes unready. In the profiled one the cores were saturated throughout, and a restarted server took 80 s and 32 attempts to copy 334 records. After the faults, the coverage of copies took 15% of the CPU time, and the rest of the profile was flat. Each attempt now computes a source's coverage once, and that share was 6% in a later run with other faults. That run and another, with 44 servers on 4 shared cores at `4accf96f`, still **failed** without a wrong answer: 40 and 18 processes were unready, and the second had 96 held lookups, which were not traced. The five runs were not repeated on enough cores since restarts are intact.
 
 ## Expired content in a hold
 
@@ -68,7 +70,7 @@ One earlier run of seed 1 was traced. One server did not return from the second 
 
 ## Fresh seeds
 
-The 162 failed calls of the 667 seeds without a mass loss of disks, by the reader's reason. The largest seeds of the first five rows were read.
+Another 754 seeds, from 4400000 at `26fc64f8`, gave 99.32% and 99.70%. These are the 162 failed calls of the 667 without a mass loss of disks, by the reader's reason. The largest seeds of the first five rows were read.
 
 | Cause | Calls | Seeds | Limit |
 |---|---|---|---|
