@@ -4,6 +4,15 @@
 
 In `lab/gateway`, with 40 servers, a lookup at 1,000/s took the gateway 1,100 to 1,200 µs and the servers 1,500 to 1,800. The targets were 600 and 850, and 6,000 lookups/s on 8 cores. [Local changes](wake-ups.md#what-stands-in-the-way) could give a tenth.
 
+One warm lookup at 400/s, in one run. It makes no handshake and no key agreement. The servers' column includes their upkeep and the scrapes of this count.
+
+| | Gateway | All servers |
+|---|---|---|
+| datagrams sent | 20 | 23 |
+| system calls | 39 | 111 |
+| context switches | 15 | 28 |
+| allocations | 834, of 93 kB | 704, of 82 kB |
+
 A prototype without HTTP, retransmission, coverage or disk sends the same 20 requests. On the same 8 cores it took 333 to 422 µs and 582 to 714 (six runs), and on 4 shared cores 389 and 769. So the servers' target is 1.1 to 1.5 times the cost of a datagram and a wake-up for each request. HTTP adds about 160 µs to the reader's floor. No implementation that keeps 40 datagrams has room for the protocol within those targets.
 
 **Wrong guess:** that saturation would batch by itself. On 4 cores at 1,500/s, with a backlog of 1.5 s, a lookup cost as much as at 1,000/s. The reader's limiter keeps the servers' queues short, so each packet still woke a server.
@@ -48,4 +57,4 @@ Bundles need 250 requests/s to one server: 500 lookups/s among 40 servers, and 1
 
 ## What remains
 
-With bundles the gateway's profile is flat. The largest shares are HTTP with 13%, clock readings with 11%, sending with 10% and allocation with 10%. One clock reading for each callback would save about 8%. It was not built, because a server must read the clock after its store, and a second kind of clock invites the mistake.
+With bundles the gateway's profile is flat. The largest shares are HTTP with 13%, clock readings with 11%, sending with 10% and allocation with 10%. One clock reading for each callback would save about 8%. It was not built, because a server must read the clock after its store, and a second kind of clock invites the mistake. Five sites allocate 57% of the bytes: the transport's call, the decoded reply, the relay's call, a search's servers and the reply's bytes. Pooling them would save about 6% by estimate, and was not built: timers and late packets still refer to a finished call.

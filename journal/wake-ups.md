@@ -42,6 +42,18 @@ Three networks of `wayfern serve`, each with 40 servers, 10 clients and producti
 
 **Wrong guess.** The lab's `idle.json` showed a client as almost nothing but the scheduler and the lab's own calls. In the real binary, over half was the status page, which gathered every metric each 5 s and compared the network file with the revision for it. It now gathers six. Three periodic goroutines remain most of a client's time: that sample, the health log and the address check. A server's is its renewals, with their health query and saved state.
 
+**A mistake in that measurement.** Those networks kept the default `max_servers_per_subnet`, so only 16 of the 40 servers were members, and the others repeated their joins. With all 40 admitted and ready, in three periods side by side:
+
+| ms/s; context switches/s | Server | Client |
+|---|---|---|
+| `9970e67` | 1.65 to 1.73; 23 to 24 | 0.81 to 0.96; 9 to 11 |
+| now | **0.72 to 0.80**; 7 to 9 | **0.15 to 0.25**; 2 to 3 |
+| an experiment without those three goroutines and the certificate's check | 0.53 to 0.57; 5 | 0.03 to 0.15; 0.2 to 1.1 |
+
+The figures fell from period to period, and the client met its target only in the last, with 0.145. So both targets are **missed**, by what the status page's 5 s resolution, the health log and the two checks cost. Each wake-up of a cold process takes about 0.5 ms, whatever it does. Aligning the three timers gained nothing (0.89 to 1.14 against 0.90 to 1.19 ms/s), since they already start together. Longer intervals would meet the targets, and were rejected: they would coarsen the page and delay a new address or certificate to save 0.02% of a core.
+
+The lab's `idle.json`, with one thread for each process, gave 0.89 and 0.32 ms/s, against 1.21 and 0.57 for `9970e67` (one run, side by side). There the lab's own calls, and the monitor thread that they wake, are about two thirds of a client's profile.
+
 ### Two mistakes in the pollers
 
 - **Yielding after each batch.** It was meant to let workers run. Beside a busy worker the poller then read 32 packets in each time slice of 10 ms, so the queue formed in the kernel, which has no lanes. In `BenchmarkOverload`, over half of the requests beside the overloaded kind failed. No test noticed. A poller now drains its sockets, and the benchmark is back at a p99 of 40 to 49 ms for reads beside writes, against 46 before. `TestBacklogIsReadWithoutYieldingToBusyGoroutines` covers it.
@@ -103,11 +115,11 @@ The best saves 11% and quadruples the p99, so none was kept. The switches were t
 | 200,000 ids | 280, 369 | 224, 326 |
 | 1,000,000 ids | 490, 561 | 270, **740** |
 
-The last misses it. Decoding leases is no longer the cause: in the smaller run, reading pages rose from 18 to 42% of the profile, mostly in Pebble. The index cannot give the digest of a page that has a withdrawal, so by reading, a prefix with one sends a read for digests to the store until it expires. An outline that includes withdrawals would fix that, and is not built.
+The last misses it. Decoding leases is no longer the cause: in the smaller run, reading pages rose from 18 to 42% of the profile, mostly in Pebble. The index cannot give the digest of a page that has a withdrawal, so by reading, a prefix with one sends a read for digests to the store until it expires. The outline now includes withdrawals. A6RESULT
 
 ## What stands in the way
 
-The targets of 600 µs for the gateway, 850 µs for the servers and 6,000 lookups/s are **missed**. Shares of one profile at 600 lookups/s:
+These changes left the targets of 600 µs for the gateway, 850 µs for the servers and 6,000 lookups/s **missed**. [Bundles](bundles.md) came next. Shares of one profile at 600 lookups/s:
 
 | Gateway, 1,350 µs | % | Servers, 108 µs an answer | % |
 |---|---|---|---|
