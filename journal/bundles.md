@@ -49,6 +49,21 @@ Loops have their own sockets, so each added one divides the requests that can sh
 
 At 1,000/s that saves a third of the CPU time, still misses both targets, and doubles the p99 of an idle local network. The p99 comes first, so requests now wait only while round trips exceed the wait anyway. That holds across the internet and under load, but not in this benchmark at 1,000/s.
 
+## The result
+
+`3b10e98a`, in three runs that alternated with `9970e67`, on 8 cores of a slower guest (CPU family 25) whose other cores ran other benchmarks:
+
+| | `9970e67` | Now | Target |
+|---|---|---|---|
+| gateway at 1,000/s, µs | 1,574 to 1,764 | 1,329 to 1,464 | 600: **missed** |
+| servers at 1,000/s, µs | 2,963 to 3,227 | 1,961 to 2,135 | 850: **missed** |
+| absent p99 at 1,000/s, ms | 14 to 53 | 7 to 8 | |
+| highest rate without a failure | 1,000; once 2,000 | 3,000; once 6,000 | 6,000: **missed** in two runs |
+
+The command is `lab/gateway --records 10000 --overhead-rate 0 --burst 0 --duration 6s --rates 30,1000,2000,3000,6000`. At 6,000/s a lookup may take 1,333 µs of 8 cores. Gateway, servers and load generator took 1,250 to 1,570 with `7f8ef271` on the faster guest, so that rate is at the machine's limit. The two versions have not run on one guest, so the adaptive rule's own cost at 6,000/s is unknown.
+
+With worldwide delays, 1% loss and a crash of two of 40 servers, a gateway at 800 lookups/s made 483,505 reads while the whole network sent 345,817 datagrams. All 24,129 lookups were right (one run).
+
 ## What it does not gain
 
 Bundles need 250 requests/s to one server: 500 lookups/s among 40 servers, and 12,500/s among 1,000. A gateway of a production network never bundles, and pays only for the estimate. The simulator does not model the wait.

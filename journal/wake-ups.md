@@ -115,7 +115,14 @@ The best saves 11% and quadruples the p99, so none was kept. The switches were t
 | 200,000 ids | 280, 369 | 224, 326 |
 | 1,000,000 ids | 490, 561 | 270, **740** |
 
-The last misses it. Decoding leases is no longer the cause: in the smaller run, reading pages rose from 18 to 42% of the profile, mostly in Pebble. The index cannot give the digest of a page that has a withdrawal, so by reading, a prefix with one sends a read for digests to the store until it expires. The outline now includes withdrawals. A6RESULT
+The last misses it. Decoding leases is no longer the cause: in the smaller run, reading pages rose from 18 to 42% of the profile, mostly in Pebble. The index cannot give the digest of a page that has a withdrawal, so by reading, a prefix with one sends a read for digests to the store until it expires. The outline now includes withdrawals. On a busy machine, in one run each:
+
+| Servers' µs per lookup, before and after | Found | Absent |
+|---|---|---|
+| 1,000,000 ids, measured twice afterwards | 322; 401 and 332 | 262; 291 and 335 |
+| 10 providers of 30,000 ids, three turnovers of half, in serve-both | 461; 553 | 325; 363 |
+
+Both are within 1.3 times. Only a key with over 16 withdrawn claims still sends a read of digests to the store.
 
 ## What stands in the way
 
