@@ -56,9 +56,9 @@ The lab's `idle.json`, with one thread for each process, gave 0.89 and 0.32 ms/s
 
 ### An idle client's bytes
 
-`upkeep.json` gave 134 and 169 B/s for an idle client, against 24 at `f877862` and a target of 100. Its clients start just before the measurement, which covers about their second and third minutes. Counted by request in one more run, they then asked for referrals 1.0 to 1.6 times a minute, which was 50 to 78 B/s of messages. A reply has about 3 kB, since each contact comes with its prekey, and the request is padded to a third of that. The scenario's heartbeat every minute adds about 15 B/s.
+`upkeep.json` gave 134 and 169 B/s for an idle client, against 24 at `f877862` and a target of 100. Its clients start just before the measurement, which covers about their second and third minutes. In one more run, which gave 94 B/s, they then asked for referrals 1.0 to 1.6 times a minute, which was 50 to 78 B/s of messages. A reply has about 3 kB, since each contact comes with its prekey, and the request is padded to 0.6 to 0.9 kB. The scenario's heartbeat every minute adds about 15 B/s.
 
-Later the referrals become rarer: 0.8 a minute and 31 B/s of replies among 300 simulated servers. Real clients among 100 servers sent and received 9 to 52 B/s in each of their second to fifth minutes, and 28 on average. So the prekeys cause the rise, and the target is **missed** in a client's first minutes. They stay, because they save a round trip in its lookups.
+Later the referrals become rarer: 0.8 a minute and 31 B/s of replies among 300 simulated servers. Real clients among 100 servers sent and received 9 to 52 B/s in each of their second to fifth minutes, and 28 on average. So the prekeys cause the rise, and the target was **missed** in two of three runs, in a client's first minutes. They stay, because they save a round trip in its lookups.
 
 ### Two mistakes in the pollers
 
