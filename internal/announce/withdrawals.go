@@ -122,7 +122,8 @@ func (s *withdrawalSender) sendFrom(minSerial uint64) {
 		if err != nil {
 			p.reportCatalogError("cannot read the pending withdrawals", err)
 		}
-		if err != nil || len(pending) > 0 && p.observeConnection() {
+		// One unanswered query makes an idle peer count as cut off, so only a lasting silence postpones the pass.
+		if err != nil || len(pending) > 0 && p.observeConnection() && !p.Router.IsConnected() {
 			s.failedCount++
 		} else if len(pending) > 0 {
 			newWithdrawalPage(p, pending).send(func(failedCount int) {
