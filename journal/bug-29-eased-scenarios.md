@@ -18,7 +18,8 @@ State: partly fixed; the rest tried and failed
 |---|---|---|---|
 | simulated, twice: the first test with `-overload-scale 0.01`, or the file with `machines` | at least 99.9% | 0 s in the one examined | 9 to 11 minutes, 23 GB |
 | real, once at `c29e644`: `run --scale 0.01 --processes 0` on 5 cores and one disk of a shared machine | **90.6%: missed** | 89 s | 12 minutes, 10 GB |
+| the same, once at `614dbcfe`, on 3 shared cores | 100% | 0 s | 12 minutes, 10 GB |
 
-The real run has the original timeline, timeout and load for each peer, and no queued saves, since each peer has its own process. It has half the cores, so it is at least as strict as the original of that size. A second one, with `--verbose`, still had `UNAVAILABLE` absent lookups when it was stopped, 107 s after the heal. Most replicas had not yet read the earlier ones, and all 5 cores were busy in the one sample after the heal, as in [bug 9](bug-9-bulk-calls-at-scale.md).
+The first real run has the original timeline, timeout and load for each peer, and no queued saves, since each peer has its own process. It has half the cores, so it is at least as strict as the original of that size. A second one, with `--verbose`, still had `UNAVAILABLE` absent lookups when it was stopped, 107 s after the heal. Most replicas had not yet read the earlier ones, and all 5 cores were busy in the one sample after the heal, as in [bug 9](bug-9-bulk-calls-at-scale.md).
 
-**What is left.** The original still misses its availability on real processes. No test of `make test` shows that, because the simulated run passes and the real one takes too long. The two that it runs are less strict than their originals: the first has a fiftieth of the background records, and the second no shared disk, which the simulator does not model. `scale.json` without queued saves needs 32 idle cores and 60 GB, and was not rerun. The full size of `scale-overload.json` needs 1,000 cores.
+**What is left.** The original has passed on real processes only once, at a hundredth of its size. `make test` does not run that, because it takes too long. The two that it runs are less strict than their originals: the first has a fiftieth of the background records, and the second no shared disk, which the simulator does not model. `scale.json` without queued saves needs 32 idle cores and 60 GB, and was not rerun. The full size of `scale-overload.json` needs 1,000 cores.

@@ -324,3 +324,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [318](bug-318-silent-sources-use-all-retries.md) | retries of removed sources kept a lookup from seeing a closed gap | fixed |
 | [319](bug-319-status-requires-a-dropped-keyspace.md) | the status required v2 after a step back had dropped it | fixed |
 | [320](bug-320-false-lease-confirms-a-refusal.md) | a false lease confirms a refusal after a step back | open |
+| [321](bug-321-unanswered-query-postpones-withdrawals.md) | one unanswered query postponed withdrawals | fixed |

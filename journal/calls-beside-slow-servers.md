@@ -60,6 +60,19 @@ On real sockets, with all servers in one process on 3 cores:
 
 The 7.7 to 14.8 s of `2d4d8272` did not recur: `26fc64f8` took 5.0 to 7.0 s, so there was nothing to bisect. Its slower announces had refusals of up to 1.9 s from the budget, which the first change shortens. The figures for `9970e67` and `2d4d8272` are from earlier runs.
 
+### The tail on real machines
+
+The sixth run on 128 machines had the first five changes and the rule above. **Its tail was no shorter:** calls that began at 340 to 400 s had a p90 of 130 to 160 s, against 85 to 170 s in run 5. But providers that had just restarted took 5 s in the median at the same time, on the same servers. So the providers' own state was the limit, and my reading of run 4 explains at most a part.
+
+A delay counts from 10 ms only for a server whose round trip is known, and a client learns more of those with each lookup. One sample over 40 ms late then took the window to 8 kB, which is one request. The floor of 32 KiB did not apply, since requests of 7 kB cannot show that a link is fast. The window now falls below it only after three such samples in a row.
+
+| Simulated | Before | After |
+|---|---|---|
+| 400 servers, jitter of 25 ms, calls of 1,400 ids after lookups: median; longest | 11.4; 16.2 s | 4.6; 7.1 s |
+| slow links as above: p99, first provider; absence | 153; 274 ms | 159; 289 ms |
+
+That this caused the tail is an inference from those two observations. No run on machines has had the change, and none has recorded the window.
+
 ## What remains
 
 **The first million** took 58.3 s on 32 cores (`630f0787`, one run), which is 1.65 times kad-dht's rate and misses 3. The machine had 11.6 busy cores. The limit is the provider's one thread for its socket and event loop. In a profile of 60,000 ids, it took 44 µs an id without the trace's own time, which allows 23,000 ids a second:
@@ -72,7 +85,7 @@ The 7.7 to 14.8 s of `2d4d8272` did not recur: `26fc64f8` took 5.0 to 7.0 s, so 
 | encryption | 4 |
 | batches, the window, probes and replies | 14 |
 
-The catalog takes 5.4 s before the first request, so the target needs 26 µs or less.
+The catalog takes 5.4 s before the first request, so the target needs 26 µs or less. Encoding, encrypting and sending on other threads would remove 21 µs by this table. That was not measured. A second run had 1.74 times kad-dht's rate.
 
 **A renewal of 100 ids** misses 3 ms an id. It is 600 requests on new sessions, on 300 servers:
 
@@ -82,5 +95,7 @@ The catalog takes 5.4 s before the first request, so the target needs 26 µs or 
 | tmpfs, one run | 7.4 | 4.8 |
 
 tmpfs bounds what an `Extend` that shares a sync could gain, so that was not built. The rest is flat: of the servers' time, handshakes are 11%, the lease's signature 7%, and the store's own work 6%. The target needs fewer requests, which means fewer than 20 replicas, or a renewal that servers pass on.
+
+On 1,000 servers, after the first million, one run had 36 ms an id and 24 ms for the renewal, against 13 and 10 ms at `f877862`. It waited 275 s for the host's cores, and the difference is not traced.
 
 **`scale.json`** left 139,000 of 507,000 ids without a result, and answered 96.5% of its lookups (`630f0787`, one run, with 88 s of waits for the host's cores). 26 to 29 of 32 cores were busy throughout. Calls took 6 to 11 s in the first seconds of the load, and nearly all later ones ended only after the lookups had stopped. Writes yield to late reads by design, and that machine has no core to spare. A second run, at `24283042` and with 19 s of such waits, left 72,000 and answered 99.88%. With 200 servers and no limit on CPU time, the same timeline stores every id, and its longest call takes 4 s.
