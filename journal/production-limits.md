@@ -2,9 +2,25 @@
 
 Problem: production has 60,000 servers, 600,000 clients, 2 billion records, 40,000 lookups a second and 30% churn an hour. No run has all of that, and every run is too short to have a history. So each part was measured by itself, at its production size where that fits.
 
-All times are from 1 to 3 cores of a 32-core AMD EPYC guest whose other cores were saturated, so they are upper estimates. Each is one run.
+Unless a table names other cores, times are from 1 to 3 cores of a 32-core AMD EPYC guest whose other cores were saturated, so they are upper estimates. Each is one run.
 
-## The first limit: the coordinators' history
+## The first limit: the coordinators' grants
+
+```sh
+wayfern-lab coordinators --servers 60000 --load-factor 1
+```
+
+| Load factor | Commit; cores | Steady: grants/s; lapsed leases | After the leader's crash | Cores of a coordinator |
+|---|---|---|---|---|
+| 1 | `aea7bd5d`; 11 | 40,900; 0 | 41,000; 0, and the oldest lease 6.0 s of 10 | 0.4 to 0.7 |
+| 2 | the same | 82,700; **258**, and 103,853 during the joins | 79,100; **222** | 0.7 to 1.2 |
+| 3 | `3b10e98a`; 32 of another machine | 107,900; **256** | 14,800; **232,643** | 1.2 to 1.6 |
+
+**Production's load passes, and three times that load does not. This limit is not removed.** The second row is weak evidence: the replayed servers and the coordinators used over 9 of the 11 cores, and each coordinator had 2 threads. Three times the load [passed](coordinator-shards.md) at `f08c2e9` and `ab42d60`, on 32 cores.
+
+Whether the code got slower is not known, since no earlier commit ran beside these. At factor 1 the coordinators use the cores that they used at `5d2e65a`. Their profile has no hot spot: 35% is system calls, half of that for sending. A shard has one socket and one loop, and saturated near 45,000 grants a second before. More coordinators, or several loops in each, should raise that; neither was tried.
+
+## The second limit: the coordinators' history
 
 Coordinators keep every server of the last 49 hours. At 30% churn that is 950,000 a keyspace, 16 times the members. `wayfern-lab coordinators` replays two minutes, so it never had one. Three jobs scanned all of it on the coordinator's loop:
 
@@ -45,7 +61,6 @@ Wrong guess: the first measurement had a snapshot of 750 MB and a prune of 8.4 s
 
 | Part | Production needs | Measured | Headroom |
 |---|---|---|---|
-| Shards of the coordinators | 40,000 grants/s | 45,000 on each of the 3 that remain after a crash ([earlier](coordinator-shards.md), at `f08c2e9`) | **3.3: now the nearest limit** |
 | The leader's log | an entry of 94 kB a second | 47 kB a keyspace ([earlier](coordinator-shards.md)); 0.3 ms to apply its joins and expiries, 1.2 ms at three times the churn | over 100 |
 | The leader's passes over the members | one a second | 36 ms a keyspace, and 37 ms for the governor ([earlier](coordinator-shards.md)) | 9 in members; independent of the load |
 | The leader's judgement of losses | one a second | 5 ms a keyspace; 13 to 21 ms at three times the churn, with 64 to 241 suspects; 42 ms with 2,500 | over 10 |
@@ -69,19 +84,19 @@ GOMEMLIMIT=42GiB wayfern-lab run lab/scenarios/simulated-60000.json --simulate -
 
 The servers start 5% upgraded, and reach 80% in 90 s. A tenth of them crash for good in prefer-new, and an operator declares them crashed a minute later. The rest then reach 98%. Churn is 30% an hour throughout. Leases last 30 s and records 90 s, so that two horizons fit.
 
-| Servers | 60,000 | 30,000 |
-|---|---|---|
-| Got as far as | the first wave, stopped | the last pass before new-only |
-| CPU time until all were ready; in all | about 4,500 s; 7,000 s when stopped | about 1,900 s; 9,560 s |
-| Live heap | 22 GB, rising | 16.7 GB at most |
-| Violations; wrong answers | not checked | 0; 0 of 12,925 |
-| Definite outside the fault; `STORED` | | all 11,939; all 1,749 |
-| In the fault: `FOUND`; `NOT_FOUND` | | all 286; 81% of 558 |
-| `NOT_FOUND` again after | | 57 s |
+| Servers | 60,000 | 30,000 | 7,500 |
+|---|---|---|---|
+| Got as far as | the first wave, stopped | the last pass before new-only | **new-only: passed** |
+| CPU time until all were ready; in all | about 4,500 s; 7,000 s when stopped | about 1,900 s; 9,560 s | 1,800 s in all |
+| Live heap | 22 GB, rising | 16.7 GB at most | 3.4 GB in two samples |
+| Violations; wrong answers | not checked | 0; 0 of 12,925 | 0; 0 of 3,583 |
+| Definite outside the fault; `STORED` | | all 11,939; all 1,749 | all 3,338; all 438 |
+| In the fault: `FOUND`; `NOT_FOUND` | | all 286; 81% of 558 | all 100; 85% of 136 |
+| `NOT_FOUND` again after | | 57 s | 77 s |
 
 **The full size was not finished.** By the smaller runs it needs about 25,000 s of CPU time and a live heap of 33 GB. In 42 GB, a third of its time already went to the collector, and 9 idle cores advanced the first wave by less than 41 s in 5 minutes. A machine with 32 free cores and 80 GB should take about 20 minutes.
 
-The run of 30,000 ended 28 s into its last pass, with 2,560 of 4,096 ranges asked. The scenario now lasts 90 s longer. From 16,384 servers on, a pass has the same number of ranges.
+The run of 30,000 ended 28 s into its last pass, with 2,560 of 4,096 ranges asked. The scenario now lasts 90 s longer. From 16,384 servers on, a pass has the same number of ranges. The run of 7,500 has the longer scenario, and reached new-only only 8 s before its end, so a larger one may need more time still.
 
 Latency did not recover in that run. Not-found p50/p99 was 290/500 ms at the start, 480/1,700 ms in prefer-new and 550/1,700 ms at the end, and a lookup sent 25, 35 and 54 requests. The last step is expected, since neither keyspace is complete while v1's records expire. The rest was not traced. Candidates are the dead tenth in routing tables, which the scenario probes six times less often than production does, and prekeys from before the restarts.
 
