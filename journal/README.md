@@ -48,6 +48,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Streams, and comparison by scanning](streamed-copies.md)
 - [Cheaper joins, and recovery on saturated cores](cheaper-joins.md)
 - [Lookups and catch-up in waves of restarts](restart-waves.md)
+- [The main job on 1,000 machines](thousand-machines.md)
 - [Cached range summaries](range-summaries.md)
 - [Catch-up with large stores](catch-up-at-size.md)
 - [Late copies and retained records](late-copies.md)

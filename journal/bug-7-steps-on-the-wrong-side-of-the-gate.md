@@ -22,6 +22,8 @@ Seed 4280062 at `48ef66fb` is case (c). Six of 7 clients were cut off from 30.1 
 
 Seed 4304612 at `cea3c14` is case (c) too, reported as `v1_stopped_early`. A client was cut off from 12.9 s to 45.8 s, and downgraded at 34.6 s. True adoption was then 66.7%, while the census counted 3 new clients of 4, exactly the gate of 75%. v1 writes stopped at 47.7 s, less than the census's two heartbeats after the heal. It counted that client at 49.1 s, so new-only did not follow, and no answer was wrong. `f01beaf` fails the same seed. `9970e67` passes it, with other times for its policies.
 
+Seed 4321539 at `614dbcf` is case (c) as well. Three clients were cut off from 40.9 s, and downgraded at 42.4 to 42.8 s. The step to new-only followed at 54.4 s, before the heal.
+
 **Tried for (a):** counting an old client from its first heartbeat, in the governor's simulation with 40 servers and heartbeats of 1 s. A client cut off 1.5 s after its start then prevented the step, and one cut off after 0.5 s still did not. But clients that ran one after another overlapped in the count. With 3 new clients and one old one that was replaced every 2 s, adoption read 60% instead of 75%, and the network stepped back above its gate of 70%. Also retaining the highest recent count of old clients counted them twice during server restarts, and `TestRollingUpgradeAndDowngradeStepInTime` missed its bound in 2 seeds. Neither was kept.
 
 **Tried for (d):** a forward dwell of at least 10 s plus five heartbeats. It failed 11 of the governor's tests, among them the bound on a step's delay, and changes nothing at the default of 24 h. No dwell closes the case: a client that has sent no heartbeat yet is (c), and can start at any time before the step.

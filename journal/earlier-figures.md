@@ -223,3 +223,32 @@ No split was suspected. At that commit an overloaded peer ended its slow lookups
 - **Slow links:** a bulk announce raises p99 from 98 to 167 ms for stored content and from 191 to 317 ms for absent content. That factor of 1.7 **misses** 1.5 (the first 3 minutes of `slow-links.json`, 30 machines, `0da0f0d`). In the whole scenario (`270d40b`) no call failed, but only 0.6 of 1.5 million ids ended, and copies for joining servers raised p99 to 237 and 579 ms.
 - **A burst** of 20,000 `Find` calls is all definite, with a p99 of 2.5 to 3.4 s, on 32 cores shared with 40 servers (`lab/gateway`, `8305aa7`).
 - **`scale.json`** runs 20,000 peers on 32 cores and one disk, and needs 60 GB. It passed **two runs of three** (`ec91148`), with 99.995%, 99.994% and 99.83% of the lookups answered, and none wrongly. In alternate runs `9970e67` answered 9 to 54%. A fifth of its 507,000 ids have no result when it ends.
+
+## Many machines
+
+- `scale-production.json` has 1,800 servers and 18,200 clients, each in its own process. It offers 60 million records, upgrades from 40% to 99%, splits off 30% for 25 s, cuts the power of 5% and steps back, under 1,200 lookups/s and 30% churn an hour.
+- `scale-wide.json` has 20,000 servers, 5% upgraded, and raises the lookups from 4,000 to 120,000 a second.
+
+These runs of `scale-production.json` are at full size, on machines of 4 cores. Each went through both cutovers, the split, the power loss and the step back, without a wrong answer. The journal says [where their time went](where-the-time-goes.md).
+
+| Commit; machines | `b65c1a5`; 128 | `a46ee41`; 128 | `a46ee41`; 124 | Target |
+|---|---|---|---|---|
+| CPU time that other guests took in the bulk writes: p90; worst machine | 25%; 69% | 36%; 89% | 13%; 75% | |
+| definite lookups, except during a fault and the 30 s after it | 99.997% | **99.79%** | 99.989% | 99.9% |
+| ids `STORED`, of 60.57 million | 99.99% | **95.2%** | 99.99% | 99% |
+| first provider p99, ms: bulk writes; each wave of upgrades | 118; 137, 214 | 287; 254, 622 | 129; 128, 73 | twice the calm one |
+| not found p99, ms: the same | 219; **1,752, 1,847** | 569; **6,998, 6,499** | 248; **3,897**, 143 | twice the calm one |
+
+On 1,000 machines, its [last run](scale-runs.md) (`98568dc`) predates relays and admission control, and collapsed. `scale-wide.json` at that commit held 40,000 lookups/s on 124 machines with one failure in 2.4 million, but at 5 to 15 times the calm p99, against a target of 2.
+
+`scale-overload.json` has the faults of the first during its bulk writes. With `--scale 0.1` and `0.3`, [every run](hundred-machines.md) below reached new-only and stepped back without a violation, and found all stored content outside faults.
+
+| Machines | 100 | 100, 5% of links cut | 300 | 300, 5% cut | Target |
+|---|---|---|---|---|---|
+| commit | `b12634a` | `f289fe4` | `df76615` | `1d9f59b` | |
+| definite, whole run | 98.4% | 98.1% | 97.9% | 97.8% | |
+| absent content `NOT_FOUND`, outside faults | 99.98% | **99.44%** | 99.91% | **99.85%** | 99.9%: **missed** with cut links |
+| its recovery from the split | 0 s | **50 s** | 6 s | 6 s | 15 s |
+| ids `STORED`, of those planned | 94% | 84% | 58% | 57% | |
+
+On 300 machines, most of those failures follow three crashes in one replica set within 5 s.

@@ -14,6 +14,8 @@ Models that tested the system left these suspicions, and another model tried to 
 
 ## Slow proofs of absence in upgrade waves
 
+This one showed, and [has its remedy](restart-waves.md).
+
 In the third full-size run of `scale-production.json`, the p99 of `NOT_FOUND` rose from about 200 ms to 3.4 s in the first wave, while that of the first provider stayed below 180 ms. The target is twice the calm value.
 
 **Cause.** Both proofs need answers from 18 of the 20 listed replicas, the key filter's too. So a lookup waits while 3 are silent, until one answers again or is removed. That reaches the p99 once 2.3% of the servers are silent. In the wave, 2.0 to 2.5% of all reads timed out, against 0.5% before it, and 12 of its 13 failed lookups named 2 or 3 silent replicas. An upgrade there is a crash and a restart, of 0.44% of the servers a second, on machines that also copy.
@@ -58,3 +60,5 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.
+- A lookup of a list whose timeout ran out in the queue reports "no server answered within" a negative time.
+- A server that `load.py` stopped with SIGTERM once ended by that signal instead of exiting.

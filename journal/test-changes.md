@@ -874,5 +874,20 @@ The verdicts are those of a model that did not write the changes.
 | File | Change | Independent verdict |
 |---|---|---|
 | `announce.json` | `write_grace` is 40 s instead of 1 h, because the step of its pacing stage waited that long for the servers that its churn stage had crashed. Its load is unchanged. It is a benchmark, and no longer covers the production grace. | Read by a model that did not write it; not run at full size. |
-| `lab/checker` | The report also prints the background ids without a result. No rule or verdict changed. | Not reviewed. |
+| `lab/checker` | The report also prints the background ids without a result. No rule or verdict changed. | Accepted. A run still passes with unfinished ids, so that line must be read too. |
 | `lab/seeds` | The summary also gives the failed calls without the seeds that destroy most disks of a key. No seed's verdict changed. | Read by a model that did not write it. |
+
+## Intact restarts, probes before spreads, and the lab's monitor
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| The lab's `crash` action, simulated and real | It keeps the watermark in memory, as `kill -9` does. Seeds and scenarios therefore verify a store after a power loss or a snapshot, and no longer after a plain crash. | Accepted: those, and `Node.Crash` of the simulated tests, still cover verification. |
+| `killPeers` and two end-to-end tests that kill to stand for a power loss | They also delete that watermark. One of them failed without this. No assertion changed. | Accepted. |
+| The mocks that confirm a `Spread` | They send `SpreadReply`, and the churn model's confirmations also wait for the probes. | Accepted; stricter. |
+| `TestChurnIsNoSplit` | Its model sends the view reports that a leader sends. No bound changed. | Accepted. |
+| The lab's monitor and `lab/probe` | A poll that shows another phase no longer bounds a step from below ([bug 319](bug-319-status-requires-a-dropped-keyspace.md)). | Accepted: the old interval could exclude the true time. |
+| `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` | It may pass or fail, where it was expected to fail. Its own seed passes, and others do not. | Accepted. |
+| `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` | `write_grace` is 4 lifetimes instead of 2 in the cases of a minority, because the last lookup came after the grace. The checks and their times are the same. | Accepted. |
+| `TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue` | Its mock reads the flag that replaced an added age. | Accepted. |
+| `simulated-60000.json` | It gains the crash of a tenth, more clients and shorter timers. Its targets are the same. | Accepted. |
+| `lab/filtermodel` | One fault also cuts off the holder, on even ticks. No assertion changed. | Not reviewed. |

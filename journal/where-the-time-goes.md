@@ -169,11 +169,11 @@ It finished the migration without a violation, answered **99.999%** of the looku
 | New-only reaches the peers | 15 | 25 | 27 | 28 | 14, 18, 3, 2, 64 | 35, 1 |
 | Recovery from the power loss | 10 | 1 | 24 | 90 | 22, 22, 4, 2, 51 | 42, 3 |
 
-Only 9 lookups failed outside faults, so each of the late recoveries is a single lookup.
+Only 9 lookups failed outside faults, so the last recoveries rest on single lookups. [Run 7](thousand-machines.md) had 500 machines.
 
 ## What stands in the way
 
 - **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
-- **Silent replicas in a wave.** Absence needs 18 of 20 replicas, so 3 that restart or are starved cost seconds. [Leads](leads.md) has the measurement.
-- **Catch-up's bytes.** It moved 82 to 132 GB, where the joins' entries are at most 55 GB.
+- **The readers' own cores in a wave.** Restarts no longer silence replicas for long, and [the remaining tail](restart-waves.md#at-full-size) is on starved machines.
+- **Catch-up's bytes.** It moved 72 GB in each of runs 6 and 7, where the joins' entries are at most 55 GB.
 - **The cost of a copy.** The bulk writes keep the machines two-thirds busy, where the floors allow under 15%. The profile is flat: in run 2, no package had over 5% of the cores.
