@@ -11,7 +11,7 @@ State: fixed
 | SIGHUP killed the process silently. | It is logged and ignored. | `TestSIGHUPIsLoggedAndIgnored` |
 | A pinned empty inline file stopped `--replace`. | Lists skip it. | `TestListVariantsEqualTheCleanList` |
 | Lists of other tools were rejected. | Each format is recognized. Taking any CID from a line would accept error messages as lists. | the same, and `TestLinesThatOnlyMentionACIDAreBad` |
-| A CAR file was parsed as text. | One error names the format. | `TestCARFileIsNoList` |
+| A CAR file was parsed as text. | One error names the format. | `TestCARFileListsItsBlocks`, since CAR files are now read |
 | A key of mode 0440 on a read-only mount prevented a start. | If the mode cannot be changed, its group may read it. | `TestKeyOnAReadOnlyMountMayBeReadableOnlyByItsGroup` |
 | `WAYFERN_API` was both the target of commands and the address of `serve`. | `WAYFERN_API_URL` is only the target. | `TestURLVariableSelectsOnlyTheTargetOfCommands` |
 | "Waiting for" named only the servers while clients limited adoption. | It names both. | `TestWaitNamesTheClientsIfTheyLimitAdoption` |
