@@ -207,3 +207,63 @@ An independent script, not in the repository and run without a control, judged b
 **The 7** had 7 to 13 holders in v1 and 4 to 12 in v2, above promise 1's 3, and each was found later. They ended within a second after the paused servers were suspected, which left 10 members in v1 and 8 in v2. That fits the documented rule of all but F *listed* replicas, which the script omitted; the view of each write was not recorded.
 
 **Not tested:** the refusal of old readers (none ran in new-only), promises 5 to 7, expiry, forged records, wiped or stale disks, removals that raise no suspicion of a split, power loss and production timers.
+
+# Fifth check, at `ef1f8563` and `6deb3307`
+
+A model that wrote none of the protocol recorded clients of real processes under faults. No run had a lost record, a leak or a wrong answer. One rule of availability failed, for [lists of lookups](#lists-with-a-short-timeout). The recorder and the checker share no code with the lab, and are not in the repository.
+
+## Method
+
+Each process had its own loopback address, so nftables could cut any link. Three old and three new providers announced, withdrew and replaced ids, singly and in lists. Old and new readers used `/api/v1`, Delegated Routing and `find-list`. A seventh provider announced private ids once the status said new-only, and the servers' files were scanned for those. The operator moved the phase by its gates and by `step-back`. The cores were shared with other work.
+
+| Commit | Servers | Load | Record lifetime | Phases |
+|---|---|---|---|---|
+| `ef1f8563` | 80 | 360 s | 90 s | to prefer-new; new-only only after the faults |
+| `ef1f8563` | 44 | 360 s | 40 s, with G of 5 s and faults twice as long | to new-only, and one step back |
+| `6deb3307` | 50 and 32 | 330 s each | 90 s | to new-only, one step back, and `resume-v1-writes` |
+
+These four runs had 247,344 lookups, and 189 faults of 33 kinds. Servers were killed, also while starting, paused, wiped, restored from files, rolled back in place, moved, replaced and downgraded without preparation. Links were cut in splits, in one direction and at random. Coordinators and clients were killed, paused and cut off. 12.5% of the lookups were `UNAVAILABLE`, and none of the 16,544 final ones after the faults.
+
+## Results
+
+None of these checks failed.
+
+| Promise | Checks |
+|---|---|
+| 1: `STORED` has 15 holders, and 3 in each required keyspace | 35,658 |
+| 1, 5: no `NOT_FOUND` for a `STORED` record; a renewed one; an `UNCONFIRMED` one on 3 holders | 89,509; 56,840; 1,668 |
+| 1: a complete list has each such provider, with its newest address | 91,977 |
+| 1: a catalog has the accepted ids and no withdrawn one, also after crashes | 406 |
+| 1: a store that was rolled back in place does not count as intact | 22 |
+| 2: the provider has announced the id; the record is unexpired | 153,397; 141,961 |
+| 2: a withdrawn record is not extended; a confirmed withdrawal is in no complete list | 34,778; 7,138 |
+| 3: a forward step only while its gate is open; one phase at a time, with a rising sequence | 8; 2,747 |
+| 4: an old reader is refused in new-only; not otherwise; a new one never | 20,579; 85,609; 120,495 |
+| 6: no v1 holder of a new provider's record in new-only | 7,223 |
+| 6: no private id in a server's or coordinator's files; no id in a v2 store or a log | 6,346; 134,046, in 6 scans |
+| A list has one outcome for each id; an error is `no-store` | 1,008; 1,909 |
+| SIGTERM exits 0; every process is ready after the faults, and none exits by itself | 87; 254 |
+
+A run of 100 servers without faults, at `ef1f8563`, had no violation in 40,779 lookups, and also required that a withdrawal hides its record within 60 s. Four earlier runs under faults, from `26fc64f8` to `6dd08339`, had none either. In one, 12 records were `STORED` on 14 holders while the keyspace had 19 members, which is all but F.
+
+**Controls.** In copies of three histories, each rule that applied to them reported a planted violation: 35, 35 and 36 rules. The scans found 84,526 of the other ids in the servers' files, so they can see a multihash.
+
+## Lists with a short timeout
+
+Three more runs had faults of the coordinators alone, and required `FOUND` for every stored record.
+
+| Commit | Lookups | Cores | Stored, but `UNAVAILABLE` |
+|---|---|---|---|
+| `ef1f8563` | single, and lists of about 190 ids with a timeout of 2 s | shared | 1,549 of 31,963, nearly all in lists |
+| `89834b8c` | the same | 4 of its own | 24 of 27,995, at one instant, in an outage |
+| `89834b8c` | only single | 4 of its own | 0 of 9,723 |
+
+Most had the reason that lookups arrive faster than servers answer them, and some came after the heal. A short list probably gains nothing from batching, so all its ids start single lookups at once and the limiter refuses some; that is not traced. A new reader found all 4,320 stored ids of four lists while every coordinator was down, in an idle network. A reason can also name a negative timeout. Neither is fixed.
+
+## Features
+
+The same model used the features for gateways, providers and operators from the manual, with Kubo, boxo, Helia and nginx, through crashes, repeats and bad input. It found two defects, which are fixed. A [salvage dropped every group](groups-and-backups.md#groups). And the command line dropped the batch of ids before a read error, so a cut CAR file announced none of its blocks (`TestIDsBeforeAReadErrorAreProcessed`).
+
+## Not tested
+
+Promise 7, multihashes on the wire, forged records, clock skew, the loss of unsynced writes, full disks and production timers. The gates were moved instead of the adoption, so the census's accuracy was not checked.
