@@ -214,7 +214,7 @@ A model that wrote none of the protocol recorded clients of real processes under
 
 ## Method
 
-Each process had its own loopback address, so nftables could cut any link. Three old and three new providers announced, withdrew and replaced ids, singly and in lists. Old and new readers used `/api/v1`, Delegated Routing and `find-list`. A seventh provider announced private ids once the status said new-only, and the servers' files were scanned for those. The operator moved the phase by its gates and by `step-back`. The cores were shared with other work.
+`6deb3307` has the same code as `c23e116a`. Each process had its own loopback address, so nftables could cut any link. Three old and three new providers announced, withdrew and replaced ids, singly and in lists. Old and new readers used `/api/v1`, Delegated Routing and `find-list`. A seventh provider announced private ids once the status said new-only, and the servers' files were scanned for those. The operator moved the phase by its gates and by `step-back`. The cores were shared with other work.
 
 | Commit | Servers | Load | Record lifetime | Phases |
 |---|---|---|---|---|
