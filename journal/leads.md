@@ -60,5 +60,4 @@ On a link of 125 kB/s, a bulk announce has two steady states, with median queues
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.
-- A lookup of a list whose timeout ran out in the queue reports "no server answered within" a negative time.
 - A server that `load.py` stopped with SIGTERM once ended by that signal instead of exiting.
