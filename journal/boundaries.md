@@ -31,6 +31,8 @@ The state machines are still tested from `test/sim`, and not from their own dire
 | `replication` | 2.4% | 0 to 4%; `replica` 23% |
 | `lookup` | 4.7% | 6%; `proof` 79% |
 
+The tests of `test/sim` cover 95% of the statements under `announce`, 97% under `replication` and 96% under `lookup` (`-coverpkg`, at `3b10e98a`).
+
 ## Named states
 
 Recovery's rounds, filter pulls and repair have named states. A write's `IsRenewal`, `SendsOnlyLeases` and `IgnoresDigests` allowed eight combinations, of which four were used. They are now `writer.Mode`, with identical histories for seeds 1 to 6.
@@ -39,7 +41,7 @@ These structs of `internal/` still have 7 or more booleans:
 
 | Type | Booleans | Kind |
 |---|---|---|
-| `lookup.server` | 13 | 5 of them are the state of one read |
+| `lookup.server` | 13, and 8 at `c23e116a` | the state of its read has since got names |
 | `reconcile.Session` | 11 | 8 are options that its callers combine |
 | `writer.regionAttempt`, `lookup.directSearch` | 8, 7 | facts that accumulate in any order |
 | `migration.planInput`, `config.Parameters`, `transport.CallOptions` | 8, 8, 7 | independent inputs |

@@ -26,3 +26,16 @@ No function of the membership, the census or the fleet is above a few percent. T
 Once the cores are exhausted, the overload sustains itself: retransmissions were 26% and 41% of all CPU time in the two profiles, and peers that had lost their contacts spent 7% on seeding.
 
 Two changes were made by reading, and were not timed. The engine's timers were a sorted slice with 20,000 elements, and are now a heap. A coordinator's worker had a quarter of the machine's cores, which is 2 threads on a dedicated machine of 8.
+
+## Three runs of `a7944ec2`
+
+`scale.json` with seed 1, on an idle AMD EPYC guest (CPU family 25) with 32 cores and one disk. No run had a violation, and every id with a result was `STORED`. The first row is an earlier commit. These were not alternated with `9970e67`, which answered 9 to 54% in earlier runs, or with `ec91148`, which passed 2 of 3 with about 6,940 CPU s.
+
+| Commit | Verdict | Failed, of about 193,000 | Servers refused | The reader refused | Ids without a result | CPU s | New readers, p50/p99 ms: found; not found |
+|---|---|---|---|---|---|---|---|
+| `24283042` | fails | 228 | 119 | 94 | 71,629 | 7,247 | 136/1,705; 493/2,732 |
+| `a7944ec2` | fails | 350 | 210 | 98 | 98,589 | 7,441 | 179/2,045; 621/3,165 |
+| `a7944ec2` | fails | 1,105 | 816 | 229 | 105,572 | 7,329 | 197/2,582; 636/4,002 |
+| `a7944ec2` | passes | 107 | 64 | 31 | 62,889 | 6,857 | 114/1,073; 408/1,864 |
+
+Over 98% of the failures lie in the first 80 s of the load, where the bulk writes meet the upgrades. The run that passed took the least CPU time for the same load. That agrees with the [saturated model](slowest-lookups.md), in which a few percent of CPU speed decide the result. A regression since `ec91148` is not excluded.
