@@ -48,6 +48,18 @@ A pull from a restarted source that has no grant yet counts for the puller's own
 
 On a link of 125 kB/s, a bulk announce has two steady states, with median queues of 39 and 99 ms. The second arises if the initial queue never drains, probably because the throttle then measures it as jitter. In `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` a lapsed policy check drains it. With production timers no check lapses so soon, which was not tried.
 
+## Prefix reads after a bulk announce
+
+This one showed, and is not fixed. `capacity.json` fills 3 servers and then reads. These are its warm answers in a CPU second, with the three commits side by side on 4 cores each of a busy machine:
+
+| Commit | Three runs |
+|---|---|
+| `9970e67` | 11,450; 13,705; 14,995 |
+| `26fc64f` | 7,266; 5,803; 12,895 |
+| `ba5d655` | 4,458; 11,670; 3,945 |
+
+Reads of one key and first contacts differed by under a fifth in the first round. In a slow run, two thirds of a store's read was Pebble's seek across its sorted runs. So the two levels are probably a store before and after the merge that reads trigger, since bulk loads [compact less](syncs.md) than they did. The first guess, after one run of each, was a regression since `26fc64f`; the further runs neither show nor exclude that.
+
 ## Not tried
 
 - After a withdrawal, the checker no longer lets a sample of holders establish that record as stored, even after a new announce. A `STORED` result still does.

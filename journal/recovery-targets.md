@@ -11,7 +11,7 @@ The [key filter](key-filter.md) was to keep never-announced content definite aft
 | 96% beside a split of 30% | **met**: 98.95% of 4,277 | the same |
 | Stored content is `FOUND`, with a p99 within 2× of calm | **met** in the simulator: all found; at most 166 ms against 135 ms | the same four runs, before and after the first 30 s; time to the first provider |
 | 99.99% at 30% crashes an hour | **met**: no sampled key was held and without a filter quorum in the first 42 h of 48; 0.083% were held | `TestChurnIsNoSplit -full-soak`, 60,000 servers. It models the membership only. |
-| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.24% of 285,453; 99.67% of 261,493 without the seeds that destroy most disks of a key | 3,600 seeds from 4320000 and 4330000, at commits from `26fc64f8` on. Four more batches of 100 are left out, each with one failed seed: 4321539, 4321941, 4330070 and 4331190. |
+| 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.23% of 416,550; 99.67% of 380,411 without the seeds that destroy most disks of a key | 5,300 new seeds between 4320000 and 4350199, at commits from `26fc64f8` on; the last 1,200 at the code of `c23e116a`, with no failure. Four earlier ones failed: 4330070 ([bug 319](bug-319-status-requires-a-dropped-keyspace.md)), 4331190 ([320](bug-320-false-lease-confirms-a-refusal.md)), 4321941 ([321](bug-321-unanswered-query-postpones-withdrawals.md)) and 4321539 ([7](bug-7-steps-on-the-wrong-side-of-the-gate.md)). |
 | The six scripts of recovery on real processes | **missed**: 5 pass | one run each, on 4 shared cores |
 | `faults.json`, 5 of 5 | **missed**: [2 of 6](bug-313-faults-scenario-got-worse.md) | real sockets, at `1f59557` |
 | `load.py`, 5 of 5 | **missed**: 3 of 5 at `26fc64f8` | seeds 1 to 5, 100 servers on 6 cores each |
