@@ -42,6 +42,6 @@ The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scen
 
 **What is left.** The regression is gone, but four runs miss 99.9%, and their failed lookups were not kept. In four simulated runs at `--scale 0.3`, 137 of 138 such failures were of announced content, which has a filter entry. In the traced run it had expired, and one suspect beside two wiped disks held it. [No safe rule](recovery-targets.md#expired-content-in-a-hold) can answer those lookups.
 
-**At `a7944ec2`** two more runs on 32 idle cores both passed. Outside faults, 1 of 22,077 lookups failed in one, of stored content, and 9 of 22,022 in the other, all of absent content. Those 9 fall in the period whose failures name a hold. Two passes do not show that the cause is gone.
+**At `a7944ec2`** two more runs on 32 idle cores both passed. Outside faults, 1 of 22,077 lookups failed in one, of stored content, and 9 of 22,022 in the other, all of absent content. Those 9 fall in the period whose failures name a hold. Of three more at `ba5d6550`, on another idle machine, two failed: 99.77%, 99.60% and 99.96% of the absent lookups outside faults were definite. None of their failures was of never-announced content, which agrees with the simulated runs.
 
 **Test.** The scenario, which `make test` does not run.

@@ -13,7 +13,7 @@ The [key filter](key-filter.md) was to keep never-announced content definite aft
 | 99.99% at 30% crashes an hour | **met**: no sampled key was held and without a filter quorum in the first 42 h of 48; 0.083% were held | `TestChurnIsNoSplit -full-soak`, 60,000 servers. It models the membership only. |
 | 99.9% of all calls outside faults, in 3,000 seeds | **missed**: 99.23% of 416,550; 99.67% of 380,411 without the seeds that destroy most disks of a key | 5,300 new seeds between 4320000 and 4350199, at commits from `26fc64f8` on; the last 1,200 at the code of `c23e116a`, with no failure. Four earlier ones failed: 4330070 ([bug 319](bug-319-status-requires-a-dropped-keyspace.md)), 4331190 ([320](bug-320-false-lease-confirms-a-refusal.md)), 4321941 ([321](bug-321-unanswered-query-postpones-withdrawals.md)) and 4321539 ([7](bug-7-steps-on-the-wrong-side-of-the-gate.md)). |
 | The six scripts of recovery on real processes | **missed**: 5 pass | one run each, on 4 shared cores |
-| `faults.json`, 5 of 5 | **missed**: [2 of 6](bug-313-faults-scenario-got-worse.md) | real sockets, at `1f59557` |
+| `faults.json`, 5 of 5 | **missed**: [3 of 5](bug-313-faults-scenario-got-worse.md) | real sockets, at `a7944ec2` and `ba5d6550` |
 | `load.py`, 5 of 5 | **missed**: 3 of 5 at `26fc64f8` | seeds 1 to 5, 100 servers on 6 cores each |
 
 The script that fails replaces half of a network of 12, which [no safe rule allows](operator-remedies.md#replacements-in-a-small-network). The script of a power loss passes only because it kills processes, whose [restarts are intact](../docs/storage.md#intact-restarts). After a real power loss with one dead server, [the wait remains](operator-remedies.md#a-power-loss-from-which-one-server-does-not-return).
@@ -57,7 +57,7 @@ A machine that runs `load.py` must also have cores to spare. With 64 to 100 serv
 | 3 | 98.23% | 60 | 0 |
 | 4 | 99.97% | 1 | 0 |
 
-One earlier run of seed 1 was traced. One server did not return from the second split, and stayed a suspect. The 15 disks that the scenario wipes during that split then held keys together with it, until the end of the run. At full size the simulated run had no failure. The real runs were not traced; the report now counts their never-announced failures apart.
+One earlier run of seed 1 was traced. One server did not return from the second split, and stayed a suspect. The 15 disks that the scenario wipes during that split then held keys together with it, until the end of the run. At full size the simulated run had no failure. The real runs were not traced, but the last three had no failure of never-announced content.
 
 **The limit.** The provider of such a key may have renewed it on exactly those 3 servers, without a new intent. The others would have the same disks and the same messages, so `NOT_FOUND` could be wrong.
 
