@@ -16,9 +16,16 @@ wayfern-lab coordinators --servers 60000 --load-factor 1
 | 2 | the same | 82,700; **258**, and 103,853 during the joins | 79,100; **222** | 0.7 to 1.2 |
 | 3 | `3b10e98a`; 32 of another machine | 107,900; **256** | 14,800; **232,643** | 1.2 to 1.6 |
 
-**Production's load passes, and three times that load does not. This limit is not removed.** The second row is weak evidence: the replayed servers and the coordinators used over 9 of the 11 cores, and each coordinator had 2 threads. Three times the load [passed](coordinator-shards.md) at `f08c2e9` and `ab42d60`, on 32 cores.
+**Production's load passes, and three times that load passed one run of four. This limit is not removed.** The second row is weak evidence: the replayed servers and the coordinators used over 9 of the 11 cores, and each coordinator had 2 threads. Three times the load [passed](coordinator-shards.md) at `f08c2e9` and `ab42d60`, on 32 cores.
 
-Whether the code got slower is not known, since no earlier commit ran beside these. At factor 1 the coordinators use the cores that they used at `5d2e65a`. Their profile has no hot spot: 35% is system calls, half of that for sending. A shard has one socket and one loop, and saturated near 45,000 grants a second before. More coordinators, or several loops in each, should raise that; neither was tried.
+Three more runs at factor 3 alternated with `9970e67`, on a guest whose host was mostly starved:
+
+| Commit | Seconds of waiting for the host's CPUs | Result |
+|---|---|---|
+| `6a64c9ab` | 5; 486; 269 | **passed**, with 124,400 grants/s and no lapse; ended by a limit of 190 s; failed |
+| `9970e67` | 155; 250; 270 | all failed |
+
+So the limit lies near three times the load, and the runs cannot show whether the code got slower. At factor 1 the coordinators use the cores that they used at `5d2e65a`. Their profile has no hot spot: 35% is system calls, half of that for sending. A shard has one socket and one loop, and saturated near 45,000 grants a second before. More coordinators, or several loops in each, should raise that; neither was tried.
 
 ## The second limit: the coordinators' history
 
