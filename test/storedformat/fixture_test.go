@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -64,7 +65,24 @@ func extractFixture(t *testing.T, archivePath string) *fixture {
 	stopTime, err := time.Parse(time.RFC3339, string(text))
 	storetest.RequireNoError(t, err)
 	f.clockOffset = time.Until(stopTime.Add(time.Minute))
+	configPaths, err := filepath.Glob(filepath.Join(f.directory, "*", config.PeerFileName))
+	storetest.RequireNoError(t, err)
+	for _, path := range configPaths {
+		key, network, _, err := config.LoadDirectory(filepath.Dir(path))
+		storetest.RequireNoError(t, err)
+		storetest.RequireNoError(t, node.AcceptCopy(filepath.Dir(path), key.ID(), network.ID))
+	}
 	return f
+}
+
+func (f *fixture) getBackupPath(name string) string {
+	return filepath.Join(f.directory, name+".backup")
+}
+
+// hasBackups reports whether the release had backups, and with them groups and withdrawals that hide records.
+func (f *fixture) hasBackups() bool {
+	_, err := os.Stat(f.getBackupPath(oldClientName))
+	return err == nil
 }
 
 type offsetHost struct {
@@ -122,8 +140,8 @@ func (c *translatingConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	}
 }
 
-// startPeer starts a server or a client from its files alone.
-func (f *fixture) startPeer(t *testing.T, name string) *node.Node {
+// loadPeerConfig returns the configuration of a server or a client, without a socket.
+func (f *fixture) loadPeerConfig(t *testing.T, name string) node.Config {
 	t.Helper()
 	directory, software := filepath.Join(f.directory, name), newsoftware.NewSoftware()
 	key, network, settings, err := config.LoadDirectory(directory)
@@ -131,10 +149,32 @@ func (f *fixture) startPeer(t *testing.T, name string) *node.Node {
 	if name == oldClientName {
 		software = oldsoftware.NewSoftware()
 	}
-	started, err := node.Start(node.Config{
-		Network: network, Settings: settings, Key: key, DataDirectory: directory, Software: software,
-		Conn: f.openConn(t, settings.Listen), Hooks: f.newHooks(), MaxReaderCount: 1,
-	})
+	return node.Config{Network: network, Settings: settings, Key: key, DataDirectory: directory, Software: software, Hooks: f.newHooks(), MaxReaderCount: 1}
+}
+
+// startServers starts the coordinators and the servers, and returns the servers.
+func (f *fixture) startServers(t *testing.T) (servers []*node.Node) {
+	t.Helper()
+	for index := range coordinatorCount {
+		f.startCoordinator(t, fmt.Sprint("coordinator-", index))
+	}
+	for index := range serverCount {
+		servers = append(servers, f.startPeer(t, fmt.Sprint("server-", index)))
+	}
+	return servers
+}
+
+func (f *fixture) startProviders(t *testing.T) []*node.Node {
+	t.Helper()
+	return []*node.Node{f.startPeer(t, providerNames[0]), f.startPeer(t, providerNames[1])}
+}
+
+// startPeer starts a server or a client from its files alone.
+func (f *fixture) startPeer(t *testing.T, name string) *node.Node {
+	t.Helper()
+	peerConfig := f.loadPeerConfig(t, name)
+	peerConfig.Conn = f.openConn(t, peerConfig.Settings.Listen)
+	started, err := node.Start(peerConfig)
 	storetest.RequireNoError(t, err)
 	t.Cleanup(func() { storetest.RequireNoError(t, started.Close()) })
 	return started

@@ -23,15 +23,19 @@ const (
 	coordinatorCount, serverCount  = 3, 8
 	announcedCount, withdrawnCount = 40, 5
 	firstWithdrawnIndex            = 10
+	// Releases with backups hide this many of the withdrawn ids at once, and leave the last one until its
+	// expiry. The withdrawals of pendingCount of the hidden ones reached no server.
+	hiddenCount, pendingCount = 4, 2
 )
 
 // releaseArchives maps each release to the data directories that it wrote.
 var releaseArchives = map[string]string{
-	"b332a17": "testdata/format-1.tar.gz",
-	"e1c6e05": "testdata/format-1-e1c6e05.tar.gz",
-	"ecb265a": "testdata/format-1-ecb265a.tar.gz",
-	"3fdd3c1": "testdata/format-1-3fdd3c1.tar.gz",
-	"9970e67": "testdata/format-1-9970e67.tar.gz",
+	"b332a17":  "testdata/format-1.tar.gz",
+	"e1c6e05":  "testdata/format-1-e1c6e05.tar.gz",
+	"ecb265a":  "testdata/format-1-ecb265a.tar.gz",
+	"3fdd3c1":  "testdata/format-1-3fdd3c1.tar.gz",
+	"9970e67":  "testdata/format-1-9970e67.tar.gz",
+	"6739bd8b": "testdata/format-3-6739bd8b.tar.gz",
 }
 
 func runForEachRelease(t *testing.T, check func(*testing.T, *fixture)) {
@@ -59,6 +63,12 @@ func checkPeersOpenWhole(t *testing.T, f *fixture) {
 				t.Errorf("the saved policy is %+v, expected that of prefer-new", status.Policy)
 			}
 			if slices.Contains(providerNames, name) {
+				if f.hasBackups() {
+					checkGroups(t, started)
+					if status.Provider.PendingWithdrawalCount != pendingCount {
+						t.Errorf("%d withdrawals are pending, expected %d", status.Provider.PendingWithdrawalCount, pendingCount)
+					}
+				}
 				checkCatalog(t, started, name)
 				return
 			}
@@ -94,26 +104,39 @@ func TestFormat1NetworkResumes(t *testing.T) { runForEachRelease(t, checkNetwork
 
 func checkNetworkResumes(t *testing.T, f *fixture) {
 	// The second start reads what the first one has migrated or written.
-	for _, name := range []string{"first start", "second start"} {
+	for addedCount, name := range []string{"first start", "second start"} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), nodetest.ReadyTimeout)
 			defer cancel()
-			for index := range coordinatorCount {
-				f.startCoordinator(t, fmt.Sprint("coordinator-", index))
-			}
-			var peers []*node.Node
-			for index := range serverCount {
-				peers = append(peers, f.startPeer(t, fmt.Sprint("server-", index)))
-			}
-			providers := []*node.Node{f.startPeer(t, providerNames[0]), f.startPeer(t, providerNames[1])}
-			for _, started := range append(peers, providers...) {
-				storetest.RequireNoError(t, started.WaitUntilReady(ctx))
-			}
-			checkCoordinatorState(ctx, t, peers[0])
+			servers, providers := f.startServers(t), f.startProviders(t)
+			waitUntilReady(ctx, t, append(servers, providers...))
+			checkCoordinatorState(ctx, t, servers[0])
 			for index, provider := range providers {
-				checkRecords(ctx, t, provider, providerNames[index], providers[1-index], name)
+				waitUntilWithdrawn(ctx, t, provider, announcedCount-withdrawnCount+addedCount)
+				checkRecords(ctx, t, f, provider, providerNames[index], providers[1-index], name)
 			}
 		})
+	}
+}
+
+func waitUntilReady(ctx context.Context, t *testing.T, peers []*node.Node) {
+	t.Helper()
+	for _, started := range peers {
+		storetest.RequireNoError(t, started.WaitUntilReady(ctx))
+	}
+}
+
+// waitUntilWithdrawn returns once provider has providedCount ids and no pending withdrawal.
+func waitUntilWithdrawn(ctx context.Context, t *testing.T, provider *node.Node, providedCount int) {
+	t.Helper()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		status, err := provider.GetStatus(context.WithoutCancel(ctx))
+		if err == nil && status.ProvidedCount == providedCount && status.Provider.PendingWithdrawalCount == 0 {
+			return
+		}
+		if err != nil || ctx.Err() != nil {
+			t.Fatalf("the status is %+v with error %v, expected %d ids and no pending withdrawal", status, err, providedCount)
+		}
 	}
 }
 
@@ -129,7 +152,7 @@ func checkCoordinatorState(ctx context.Context, t *testing.T, server *node.Node)
 }
 
 // checkRecords finds the stored records of provider, and announces the new id newContent.
-func checkRecords(ctx context.Context, t *testing.T, provider *node.Node, providerName string, reader *node.Node, newContent string) {
+func checkRecords(ctx context.Context, t *testing.T, f *fixture, provider *node.Node, providerName string, reader *node.Node, newContent string) {
 	t.Helper()
 	options, added := lookup.Options{Timeout: nodetest.ReadyTimeout}, getMultihash(providerName+newContent, 0)
 	// Only servers that kept their incarnation and coverage can prove absence.
@@ -140,13 +163,17 @@ func checkRecords(ctx context.Context, t *testing.T, provider *node.Node, provid
 	if err != nil || slices.ContainsFunc(results, func(result announce.Result) bool { return !result.IsStored }) {
 		t.Errorf("Provide of %s returned %+v and error %v, expected a stored id", providerName, results, err)
 	}
-	multihashes := [][]byte{added}
+	var multihashes [][]byte
 	for index := range announcedCount {
 		multihashes = append(multihashes, getMultihash(providerName, index))
 	}
-	for index, multihash := range multihashes {
+	for index, multihash := range append(multihashes, added) {
 		result, err := reader.Find(ctx, multihash, options)
-		if err != nil || len(result.Providers) != 1 || result.Providers[0].ID != provider.Endpoint().ID || len(result.Providers[0].Addresses) == 0 {
+		if f.hasBackups() && index >= firstWithdrawnIndex && index < firstWithdrawnIndex+hiddenCount {
+			if err != nil || result.Outcome != lookup.NotFound {
+				t.Errorf("lookup %d of a withdrawn id returned %+v and error %v, expected %s", index, result, err, lookup.NotFound)
+			}
+		} else if err != nil || len(result.Providers) != 1 || result.Providers[0].ID != provider.Endpoint().ID || len(result.Providers[0].Addresses) == 0 {
 			t.Errorf("lookup %d returned %+v and error %v, expected %s with its address", index, result, err, providerName)
 		}
 	}

@@ -29,13 +29,26 @@ rm -r "$(get_peer_field coordinator-2 data_dir)/raft"
 run_devnet start coordinator-2
 "$wayfern" migration hold --api "$(get_peer_field client-0 api)" --operator-key "$directory/operator.key"
 provide_range 30 39
-for name in client-0 client-3; do
-  "$wayfern" unprovide --api "$(get_peer_field $name api)" $(list_cids "$name/" 10 14)
-done
-sleep 5
-
 status=$(run_devnet status --json)
-kill -KILL $(jq -r '.peers[].pid' <<<"$status")
 data_directory=$(dirname "$(jq -r '.peers[0].data_dir' <<<"$status")")
+# Runs the command ARGUMENTS on both providers, with their ids FIRST to LAST.
+run_on_range() {
+  for name in client-0 client-3; do
+    "$wayfern" "${@:3}" --api "$(jq -r ".peers[] | select(.name == \"$name\") | .api" <<<"$status")" $(list_cids "$name/" "$1" "$2")
+  done
+}
+run_on_range 0 4 provide --group first
+run_on_range 3 9 provide --group second
+for name in client-0 client-3; do
+  "$wayfern" provide backup --api "$(get_peer_field $name api)" "$data_directory/$name.backup"
+done
+run_on_range 10 11 unprovide
+sleep 5
+# These withdrawals reach no server, and stay pending.
+kill -STOP $(jq -r '.peers[] | select(.name | startswith("client") | not) | .pid' <<<"$status")
+run_on_range 12 13 unprovide
+run_on_range 14 14 unprovide --at-expiry
+
+kill -KILL $(jq -r '.peers[].pid' <<<"$status")
 date -u +%FT%TZ | tr -d '\n' >"$data_directory/stop-time"
 tar --owner=0 --group=0 --numeric-owner -czf "$archive" -C "$data_directory" .
