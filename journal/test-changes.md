@@ -891,3 +891,9 @@ The verdicts are those of a model that did not write the changes.
 | `TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue` | Its mock reads the flag that replaced an added age. | Accepted. |
 | `simulated-60000.json` | It gains the crash of a tenth, more clients and shorter timers. Its targets are the same. | Accepted. |
 | `lab/filtermodel` | One fault also cuts off the holder, on even ticks. No assertion changed. | Not reviewed. |
+
+## Prekeys and the census
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Not reviewed. |

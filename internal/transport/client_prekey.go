@@ -39,7 +39,7 @@ type outboundPrekeySession struct {
 	secrets *sessionSecrets
 	// isVerified means that a batch has shown the signature of prekey to be valid.
 	isVerified atomic.Bool
-	// fields is set by outboundHandshake.preparation, unless prekey is invalid.
+	// fields is set by outboundHandshake.preparation, unless prekey is unusable.
 	fields *prekeyFields
 	// replyCount is the calls that have completed. client.mutex guards it.
 	replyCount int
@@ -76,7 +76,7 @@ func (c *client) selectCallSession(call *outboundCall, now time.Time) *outboundS
 		c.timers.Reset(&c.erasureTimer, PrekeySessionLifetime)
 	}
 	session, ephemeral := &outboundSession{}, c.ephemerals.takeKey(call.to.ID, now)
-	session.id = (&sessionContext{c.network, call.to.ID, x25519.Key(ephemeral.Public)}).computeID()
+	session.id = (&sessionContext{c.network, call.to.ID, x25519.Key(ephemeral.pair.Public)}).computeID()
 	session.handshake = &outboundHandshake{to: call.to, prekeySession: &outboundPrekeySession{
 		prekey: call.options.Prekey, ephemeral: ephemeral, expiry: now.Add(PrekeySessionLifetime), secrets: &session.sessionSecrets,
 	}}
@@ -84,7 +84,8 @@ func (c *client) selectCallSession(call *outboundCall, now time.Time) *outboundS
 	return session
 }
 
-// prepare returns the initiator for an acceptance, or nil if the prekey is invalid.
+// prepare returns the initiator for an acceptance, or nil if the prekey is invalid or would repeat
+// the keys of another session. The calls then wait for a handshake with a fresh ephemeral key.
 func (p *outboundPrekeySession) prepare(network identity.NetworkID, server identity.PeerID) *initiator {
 	if !p.isVerified.Load() && !p.prekey.Verify(network, server) {
 		return nil

@@ -48,7 +48,7 @@ type x25519Function struct{}
 
 func (x25519Function) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
 	if shared, isShared := random.(*ephemeralKey); isShared {
-		return noise.DHKey(*shared), nil
+		return shared.pair, nil
 	}
 	var private, public x25519.Key
 	_, err := io.ReadFull(random, private[:])

@@ -22,7 +22,7 @@ func TestDocumentedPrekeyVectors(t *testing.T) {
 	transport, _ := openTransport(t, Config{Key: serverKey, Network: network, Listen: loopbackIPv4})
 	pair := serverKey.GeneratePrekey(network, 1_900_000_000, rand.NewChaCha8([32]byte{}))
 	ephemeral, session := newEphemeralKey(bytes.NewReader(inputs["client-ephemeral"])), &outboundSession{}
-	session.id = (&sessionContext{network, serverKey.ID(), [32]byte(ephemeral.Public)}).computeID()
+	session.id = (&sessionContext{network, serverKey.ID(), [32]byte(ephemeral.pair.Public)}).computeID()
 	session.handshake = &outboundHandshake{to: identity.Endpoint{ID: serverKey.ID()}, prekeySession: &outboundPrekeySession{prekey: pair.Prekey, ephemeral: ephemeral, secrets: &session.sessionSecrets}}
 	if err := session.handshake.preparePacket(network); err != nil {
 		t.Fatal(err)

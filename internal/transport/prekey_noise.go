@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"crypto/subtle"
+	"errors"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/flynn/noise"
@@ -34,14 +38,35 @@ type prekeyFields [len(prekeyID{}) + tagSize]byte
 
 // ephemeralKey is a key pair that several handshakes share. As their noise.Config.Random,
 // it makes x25519Function return itself.
-type ephemeralKey noise.DHKey
+type ephemeralKey struct {
+	pair noise.DHKey
+
+	mutex sync.Mutex
+	// sessionKeys has those of the prekey sessions so far.
+	sessionKeys [][32]byte
+}
+
+// errRepeatedAgreement means that another server's prekey has given the same X25519 result.
+var errRepeatedAgreement = errors.New("the ephemeral key has already been used with an equivalent prekey")
+
+// reserveSessionKey reports whether sessionKey is new. It depends on the X25519 result alone, since the
+// prologue enters no key. Any server can sign another's prekey, or a different one with the same result.
+func (e *ephemeralKey) reserveSessionKey(sessionKey [32]byte) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if slices.ContainsFunc(e.sessionKeys, func(used [32]byte) bool { return subtle.ConstantTimeCompare(used[:], sessionKey[:]) == 1 }) {
+		return false
+	}
+	e.sessionKeys = append(e.sessionKeys, sessionKey)
+	return true
+}
 
 // Read implements io.Reader.
 func (*ephemeralKey) Read([]byte) (int, error) { return 0, io.EOF }
 
 func newEphemeralKey(random io.Reader) *ephemeralKey {
 	pair, _ := x25519Function{}.GenerateKeypair(random) // random never fails
-	return (*ephemeralKey)(&pair)
+	return &ephemeralKey{pair: pair}
 }
 
 func newPrekeyConfig(network identity.NetworkID, server identity.PeerID, random io.Reader) noise.Config {
@@ -62,6 +87,9 @@ func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, ser
 	message, first, second, err := state.WriteMessage(make([]byte, 0, x25519.Size+tagSize), nil)
 	if err != nil {
 		return nil, err
+	}
+	if !ephemeral.reserveSessionKey(first.UnsafeKey()) { // the tag of message would repeat a key and nonce too
+		return nil, errRepeatedAgreement
 	}
 	secrets.setNoiseResult(state, first, second)
 	fields := &prekeyFields{}

@@ -128,7 +128,7 @@ func (s *outboundSession) newRequestHeader(sequence uint16) packetHeader {
 	header := packetHeader{packetType: shortRequestType, call: newCallID(s.id, sequence)}
 	if s.handshake != nil {
 		prekeySession := s.handshake.prekeySession
-		header.packetType, header.ephemeral, header.prekey = longRequestType, [32]byte(prekeySession.ephemeral.Public), prekeySession.fields
+		header.packetType, header.ephemeral, header.prekey = longRequestType, [32]byte(prekeySession.ephemeral.pair.Public), prekeySession.fields
 	}
 	return header
 }
