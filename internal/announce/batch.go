@@ -165,7 +165,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			done(w.HasPushed)
 		}
 		w.Start(func() {
-			if p.adoptWithdrawals(version, b.items, placements); version == keyspace.BaseVersion {
+			if p.adoptWithdrawals(w, b.items); version == keyspace.BaseVersion {
 				p.baseCopies.addWrite(w)
 			}
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {

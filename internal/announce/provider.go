@@ -42,6 +42,10 @@ type Provider struct {
 	edits flow.Window
 	// startSerial is the lowest serial that this run can add.
 	startSerial uint64
+	// startSequence exceeds that of every lease that the catalog accounts for, and precedes those of this run.
+	startSequence uint64
+	// restoreSequence is nil once a restored catalog has been renewed. Until then it is the startSequence of its first run.
+	restoreSequence *savedSequence
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial  uint64
 	throttle    *writer.Throttle
@@ -89,7 +93,7 @@ func NewProvider(config Config) (*Provider, error) {
 	p.throttle = writer.NewThrottle(config.Router, p.getRateLimit)
 	saved.limitRows()
 	saved.serial = getFirstSerial(p.Router, saved.serial)
-	p.startSerial = saved.serial
+	p.startSerial, p.startSequence, p.restoreSequence = saved.serial, max(saved.sequence+1, getNanoseconds(p.Router.Now())), saved.restoreSequence
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses, requested: serialSet{}}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)

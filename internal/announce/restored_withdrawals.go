@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce/writer"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
 // A catalog from a backup has ids that a later run has withdrawn. Holders keep hiding those, and answer
 // every write of them with the signed withdrawal. The provider then adopts it: the id leaves the catalog, or gets
-// a new serial if this run has been asked to provide it.
+// a new serial if it has been provided again since that withdrawal.
 
 // renewIfRestored renews a catalog that is known to be restored at once, while holders still have those
 // withdrawals. An undetected one adopts them as its cursors pass. It blocks.
@@ -26,6 +25,7 @@ func (p *Provider) renewIfRestored() error {
 	if !isRestored {
 		return nil
 	}
+	p.restoreSequence = new(savedSequence(p.startSequence))
 	p.addCatalogToBacklog()
 	p.editCatalog(func(e *edit) error {
 		if err := p.Catalog.SaveState(e.encodeState()); err != nil { // a restart then resumes the backlog
@@ -40,67 +40,114 @@ func (p *Provider) renewIfRestored() error {
 	return nil
 }
 
-// adoptWithdrawals follows a write of items with placements.
-func (p *Provider) adoptWithdrawals(version keyspace.Version, items []store.Provided, placements []writer.Placement) {
-	var withdrawn []store.Provided
-	for i, item := range items {
-		if placements[i].IsWithdrawn {
-			withdrawn = append(withdrawn, store.Provided{Multihash: bytes.Clone(item.Multihash), Serial: item.Serial})
+// saveRequests follows an addition that has returned serials. Those of earlier runs may have a withdrawal that
+// the catalog lacks, which must not undo this call even after a restart. It blocks.
+func (p *Provider) saveRequests(e *edit, serials []uint64) error {
+	var unsaved []uint64
+	for _, serial := range serials {
+		if serial < p.startSerial && !e.requested.contains(serial) {
+			unsaved = append(unsaved, serial)
 		}
+	}
+	if len(unsaved) == 0 {
+		return nil
+	}
+	if err := p.Catalog.AddRequests(unsaved, p.startSequence); err != nil {
+		return err
+	}
+	for _, serial := range unsaved {
+		e.requested.add(serial)
+	}
+	return nil
+}
+
+// withdrawnItem is an item of the catalog, and the sequence of the withdrawal that a holder has shown for it.
+type withdrawnItem struct {
+	store.Provided
+	sequence uint64
+}
+
+// adoptWithdrawals follows w, the write of items.
+func (p *Provider) adoptWithdrawals(w *writer.Write, items []store.Provided) {
+	var withdrawn []withdrawnItem
+	serials := serialSet{}
+	for index, withdrawal := range w.ListWithdrawn() {
+		item := store.Provided{Multihash: bytes.Clone(items[index].Multihash), Serial: items[index].Serial}
+		withdrawn = append(withdrawn, withdrawnItem{item, withdrawal.Sequence})
+		serials.add(item.Serial)
 	}
 	if len(withdrawn) == 0 {
 		return
 	}
 	maps.DeleteFunc(p.storedSerials, func(key itemKey, stored storedSerial) bool {
-		return key.version == version && slices.ContainsFunc(withdrawn, func(item store.Provided) bool { return item.Serial == stored.serial })
+		return key.version == w.Keyspace && serials.contains(stored.serial)
 	})
 	for chunk := range slices.Chunk(withdrawn, MaxCallSize) {
 		p.replaceWithdrawnItems(chunk)
 	}
 }
 
-func (p *Provider) replaceWithdrawnItems(items []store.Provided) {
-	var requested [][]byte
+// classifyWithdrawnItems returns those of items that were provided again after their withdrawal, and the multihashes
+// of the others. It omits the items that have left the catalog. It blocks.
+//
+// Sequences follow the clock, so they order the runs that have used copies of one catalog. The
+// requests of this run, and of those since a detected restore, are later whatever the clock shows.
+func (p *Provider) classifyWithdrawnItems(e *edit, items []withdrawnItem) (requested []store.Provided, others [][]byte, err error) {
+	multihashes := make([][]byte, len(items))
+	for i, item := range items {
+		multihashes[i] = item.Multihash
+	}
+	serials, err := p.Catalog.Get(multihashes)
+	if err != nil {
+		return nil, nil, err
+	}
+	requestSequences, err := p.Catalog.GetRequests(serials)
+	if err != nil {
+		return nil, nil, err
+	}
+	firstLaterSequence := p.startSequence
+	if e.state.restoreSequence != nil {
+		firstLaterSequence = uint64(*e.state.restoreSequence)
+	}
+	for i, item := range items {
+		switch {
+		case serials[i] != item.Serial:
+		case requestSequences[i] > item.sequence || requestSequences[i] >= firstLaterSequence:
+			requested = append(requested, item.Provided)
+		default:
+			others = append(others, item.Multihash)
+		}
+	}
+	return requested, others, nil
+}
+
+// replaceWithdrawnItems sends the withdrawals again, since the write's leases outlast them at any holder that has missed them.
+func (p *Provider) replaceWithdrawnItems(items []withdrawnItem) {
 	var newSerials []uint64
 	removedCount, pending := 0, p.beginAddition(len(items))
 	p.editCatalog(func(e *edit) error {
-		multihashes := make([][]byte, len(items))
-		for i, item := range items {
-			multihashes[i] = item.Multihash
+		requested, others, err := p.classifyWithdrawnItems(e, items)
+		if err == nil && len(others) > 0 {
+			removedCount, err = p.Catalog.RemoveAndWithdraw(others, 0)
 		}
-		serials, err := p.Catalog.Get(multihashes)
-		var removed [][]byte
-		for i, serial := range serials {
-			if serial != items[i].Serial { // this run has withdrawn it during the write
-				continue
-			}
-			if removed = append(removed, multihashes[i]); e.requested.contains(serial) {
-				requested = append(requested, multihashes[i])
-			}
+		if err != nil || len(requested) == 0 {
+			return err
 		}
-		var groupNames [][]string
-		if err == nil {
-			groupNames, err = p.Catalog.GetGroupNames(requested)
+		e.reserveSerials(len(requested))
+		for range requested { // a failed write may prove durable
+			newSerials = append(newSerials, e.serial)
+			e.serial++
 		}
-		// The write's leases outlast the withdrawal at any holder that has missed it, so it is sent again.
-		if err == nil && len(removed) > 0 {
-			removedCount, err = p.Catalog.RemoveAndWithdraw(removed, 0)
-		}
-		if err == nil && len(requested) > 0 {
-			newSerials, err = p.addItemsToGroups(e, requested, groupNames)
-		}
-		return err
+		return p.Catalog.ReplaceSerials(requested, newSerials[0], e.encodeState())
 	}, func(err error) {
-		if removedCount > 0 {
-			p.Logger.Warn("the catalog is older than some withdrawals, and has adopted them", "withdrawn_count", removedCount-len(requested), "provided_again_count", len(requested))
-			p.withdrawals.add(removedCount, 0)
+		if count := removedCount + len(newSerials); count > 0 {
+			p.Logger.Warn("the catalog is older than some withdrawals, and has adopted them", "withdrawn_count", removedCount, "provided_again_count", len(newSerials))
+			p.withdrawals.add(count, 0)
 		}
 		if err != nil {
 			p.reportCatalogError("cannot adopt withdrawals", err)
 		}
-		if err == nil {
-			p.addFailedSerials(newSerials)
-		}
+		p.addFailedSerials(newSerials)
 		p.endSending(pending)
 	})
 }

@@ -38,7 +38,7 @@ type signer struct {
 	// rangeLeases pays for the leases of single ranges that are announced again.
 	rangeLeases flow.Budget
 	spans       spanCache
-	// requested has the serials of the ids that were in the catalog when this run was asked to provide them.
+	// requested has the serials that this run has given to Catalog.AddRequests.
 	requested serialSet
 }
 

@@ -52,13 +52,20 @@ type savedState struct {
 	storedSerials *storedSerials
 	// baseCopies is nil once they have expired.
 	baseCopies *baseCopies
+	// restoreSequence is as in Provider.
+	restoreSequence *savedSequence
 }
+
+type savedSequence uint64
+
+func (s *savedSequence) Code(c *codec.Codec) { codec.Uint(c, s) }
 
 // These are the numbers of the codec.Extensions of savedState.
 const (
-	timingExtension        = 2
-	storedSerialsExtension = 4
-	baseCopiesExtension    = 10
+	timingExtension          = 2
+	storedSerialsExtension   = 4
+	baseCopiesExtension      = 10
+	restoreSequenceExtension = 12
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -80,6 +87,7 @@ func (s *savedState) Code(c *codec.Codec) {
 	codec.Extension(c, timingExtension, &s.timing)
 	codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 	codec.Extension(c, baseCopiesExtension, &s.baseCopies)
+	codec.Extension(c, restoreSequenceExtension, &s.restoreSequence)
 }
 
 // limitRows ends the rows of interrupted additions at the last saved serial, so that a retry can read their ids by serial.
@@ -133,6 +141,10 @@ func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(re
 		if p.baseCopies.expiry > e.now.UnixMilli() {
 			e.state.baseCopies = new(p.baseCopies)
 		}
+		if !p.backlog.Has(backlog.Sending|backlog.Failed|backlog.Deferred, wholeCatalog) {
+			p.restoreSequence = nil
+		}
+		e.state.restoreSequence = p.restoreSequence
 		e.isFillPending = p.isBaseFillAwaited()
 		for version, r := range p.rotations {
 			if r != nil {
@@ -173,14 +185,14 @@ func (p *Provider) addItems(e *edit, multihashes [][]byte) (serials []uint64, fi
 func (p *Provider) addItemsWith(editor store.Editor, e *edit, multihashes [][]byte) (serials []uint64, firstNewSerial uint64, err error) {
 	e.reserveSerials(len(multihashes))
 	firstNewSerial = e.serial
-	e.serial += uint64(len(multihashes)) // a failed write may prove durable
-	if serials, err = editor.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {
-		e.serial = firstNewSerial
-		for _, serial := range serials {
-			if e.serial = max(e.serial, serial+1); serial < firstNewSerial {
-				e.requested.add(serial)
-			}
-		}
+	e.serial += uint64(len(multihashes))          // a failed write may prove durable
+	e.sequence = max(e.sequence, p.startSequence) // later withdrawals must follow the requests
+	if serials, err = editor.Add(multihashes, firstNewSerial, e.encodeState()); err != nil {
+		return serials, firstNewSerial, err
 	}
-	return serials, firstNewSerial, err
+	e.serial = firstNewSerial
+	for _, serial := range serials {
+		e.serial = max(e.serial, serial+1)
+	}
+	return serials, firstNewSerial, p.saveRequests(e, serials)
 }

@@ -37,6 +37,13 @@ type Catalog interface {
 	// serials from firstSerial, which must exceed every serial ever added. It
 	// saves state as SaveState does, atomically.
 	Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error)
+	// AddRequests saves that the items with serials were provided again, at the provider's lease sequence.
+	AddRequests(serials []uint64, sequence uint64) error
+	// GetRequests returns the sequence of the last AddRequests for each serial of an item, or 0.
+	GetRequests(serials []uint64) ([]uint64, error)
+	// ReplaceSerials gives distinct items of the catalog consecutive serials from firstSerial, as in Add. They stay
+	// in their groups, and their earlier serials become pending withdrawals. It saves state too, all atomically.
+	ReplaceSerials(items []Provided, firstSerial uint64, state []byte) error
 	// Remove deletes the multihashes and returns how many were present.
 	Remove(multihashes [][]byte) (int, error)
 	// RemoveAndWithdraw is Remove that keeps the items as pending withdrawals, atomically.

@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -16,13 +18,13 @@ func (w *Write) addWithdrawals(withdrawals wire.Withdrawals) {
 	}
 	var added []*record.Lease
 	for _, withdrawal := range withdrawals {
-		if w.withdrawals[withdrawal.ID()] {
+		if w.withdrawals[withdrawal.ID()] != nil {
 			continue
 		}
 		if !withdrawal.IsWithdrawal || !isProvider(withdrawal.Provider) || !withdrawal.Verify(w.Router.Network.ID) {
 			break
 		}
-		added, w.withdrawals[withdrawal.ID()] = append(added, withdrawal), true
+		added, w.withdrawals[withdrawal.ID()] = append(added, withdrawal), withdrawal
 	}
 	if len(added) == 0 {
 		return
@@ -31,6 +33,18 @@ func (w *Write) addWithdrawals(withdrawals wire.Withdrawals) {
 	for i := range w.Records {
 		if r := &w.Records[i]; !r.Lease.IsWithdrawal && index.Find(r.Entry.Claim.ClaimID) != nil {
 			w.Placements[i] = Placement{IsWithdrawn: true}
+		}
+	}
+}
+
+// ListWithdrawn yields the index of each record whose placement has IsWithdrawn, and its latest withdrawal.
+func (w *Write) ListWithdrawn() iter.Seq2[int, *record.Lease] {
+	return func(yield func(int, *record.Lease) bool) {
+		index := record.NewLeaseIndex(slices.Collect(maps.Values(w.withdrawals)))
+		for i, placed := range w.Placements {
+			if placed.IsWithdrawn && !yield(i, index.Find(w.Records[i].Entry.Claim.ClaimID)) {
+				return
+			}
 		}
 	}
 }

@@ -108,7 +108,7 @@ type Write struct {
 	// HasPushed means that some server was sent a record.
 	HasPushed bool
 	// withdrawals has those that addWithdrawals has applied.
-	withdrawals map[record.LeaseID]bool
+	withdrawals map[record.LeaseID]*record.Lease
 	// Refusal is the latest one of any server.
 	Refusal error
 	// SuspectsError is that of the latest attempt that left a record unconfirmed.
@@ -132,7 +132,7 @@ func (w *Write) GetRemainingTime() time.Duration { return max(w.deadline-w.Route
 
 // Start begins the write. done runs in a later callback.
 func (w *Write) Start(done func()) {
-	w.CallTime, w.withdrawals = cmp.Or(w.CallTime, w.Router.Uptime()), map[record.LeaseID]bool{}
+	w.CallTime, w.withdrawals = cmp.Or(w.CallTime, w.Router.Uptime()), map[record.LeaseID]*record.Lease{}
 	w.deadline = w.Router.Uptime() + w.Spread + w.Timeout
 	RunForRecords(w.Router, len(w.Records), func() {
 		w.order = newIndexes(len(w.Records))

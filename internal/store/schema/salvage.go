@@ -14,11 +14,11 @@ import (
 const salvageTable table = '~'
 
 // salvagedTables are those that a Salvage reads, beside the base index.
-var salvagedTables = []table{itemTable, stateTable, membershipTable, groupItemTable, pendingWithdrawalTable, withdrawalTable}
+var salvagedTables = []table{itemTable, stateTable, membershipTable, groupItemTable, pendingWithdrawalTable, withdrawalTable, requestTable}
 
 // Salvage rebuilds a catalog from those of its mutations that are readable. An item has
 // a row in itemTable and one in the base index, so either restores it, and the deletion of
-// either shows its withdrawal. Groups and unsent withdrawals are kept too. All other tables follow from these.
+// either shows its withdrawal. Groups, requests and unsent withdrawals are kept too. All other tables follow from these.
 type Salvage struct {
 	// rows has the newest salvagedRow of each key.
 	rows    kv.Database
@@ -104,7 +104,7 @@ func (s *Salvage) WriteCatalog(target kv.Database) error {
 			return nil
 		}, catalog.addSalvagedItems)
 		copySalvagedRows(reader, []table{membershipTable, groupItemTable}, findSalvagedMemberships, catalog.addSalvagedMemberships)
-		copySalvagedRows(reader, []table{pendingWithdrawalTable, withdrawalTable}, func(_ kv.Reader, key []byte, row salvagedRow) []kv.Mutation {
+		copySalvagedRows(reader, []table{pendingWithdrawalTable, withdrawalTable, requestTable}, func(_ kv.Reader, key []byte, row salvagedRow) []kv.Mutation {
 			return []kv.Mutation{{Key: bytes.Clone(key), Value: bytes.Clone(row.value)}}
 		}, func(mutations []kv.Mutation) error {
 			return target.Update(func(_ kv.Reader, batch *kv.Batch) { *batch = append(*batch, mutations...) })

@@ -41,6 +41,7 @@ func (e serialEditor) writeRows(batch *kv.Batch) {
 	for first, bitmap := range e {
 		if key := serialTable.newKey(encodeKeyPart(first)); *bitmap == (serialBitmap{}) {
 			batch.Delete(key)
+			batch.Delete(newRequestKey(first))
 		} else {
 			batch.Set(key, bitmap[:])
 		}

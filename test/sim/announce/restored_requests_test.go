@@ -1,0 +1,59 @@
+package announce_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+func TestRequestOnARestoredCatalogSurvivesARestart(t *testing.T) {
+	for name, test := range map[string]struct {
+		copyDisk    func(*simulation.Disk) simulation.Disk
+		clockOffset time.Duration
+	}{
+		"undetected restore":            {copyDisk: (*simulation.Disk).Clone},
+		"detected restore":              {copyDisk: (*simulation.Disk).CopyFiles},
+		"withdrawal under a fast clock": {copyDisk: (*simulation.Disk).CopyFiles, clockOffset: 4 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 8, 8, simtest.UseProductionLifetime, func(p *config.Parameters) { p.ClockTolerance = 5 * time.Minute })
+			provider := n.NewClient
+			contents := n.Store(provider, 4)
+			n.Run(3 * n.Config.ProbeInterval)
+			backup := test.copyDisk(&provider.Disk)
+			provider.Host.SetClockOffset(test.clockOffset)
+			withdrawAndWait(n, provider, contents)
+			n.Partition([]*simulation.Node{provider})
+			restoreCatalog(provider, backup)
+			if _, err := provider.Provide(contents[0]); err != nil {
+				t.Fatal(err)
+			}
+			provider.Crash()
+			provider.Start()
+			n.Heal()
+			n.Run(time.Minute)
+			n.SetAddress(provider, provider.GetProviderAddress()) // renews the catalog
+			n.Run(time.Minute)
+			n.ExpectFound(contents[:1], provider)
+			n.ExpectAbsent(contents[1:])
+		})
+	}
+}
+
+func TestRequestInABackupDoesNotUndoALaterWithdrawal(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseShortLifetime)
+	provider := n.NewClient
+	contents := n.Store(provider, 4)
+	provider.Crash()
+	provider.Start()
+	provideAgain(n, provider, contents)
+	backup := takeBackup(n, provider)
+	withdrawAndWait(n, provider, contents[:2])
+	restoreCatalog(provider, backup)
+	n.Run(2 * n.Config.RecordLifetime)
+	n.ExpectAbsent(contents[:2])
+	n.ExpectFound(contents[2:], provider)
+}
