@@ -897,3 +897,7 @@ The verdicts are those of a model that did not write the changes.
 | Test | Change | Independent verdict |
 |---|---|---|
 | The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Not reviewed. |
+
+## A full filter is no source
+
+`TestSuccessorsInheritTheMarkOfAFullFilter` became `TestFullFiltersGiveSuccessorsNoCoverage` ([bug 353](bug-353-full-filter-spreads.md)). Its wait for the successors' coverage cannot end any more, so it watches for a wrong `NOT_FOUND` for that minute too. `test/mutation` shows that it fails without the rule.

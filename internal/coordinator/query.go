@@ -33,10 +33,13 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 	if !c.node.IsVerified() || request.Epoch > c.roster.GetEpoch() {
 		return wire.NewFailure(wire.FailureBusy, "coordinator %d has not caught up with epoch %d", c.index, request.Epoch)
 	}
+	membership := c.roster.GetMembership(request.Keyspace)
 	if floor := c.roster.GetFloor(); request.Epoch < floor {
+		if small, exists := membership.FindSmallView(request.Epoch); exists { // only key filters need it, since its records have expired
+			return &wire.History{View: small.View, LastEpoch: small.LastEpoch, Listed: make([]bool, len(small.View.Members)), CurrentEpoch: c.roster.GetEpoch()}
+		}
 		return wire.NewFailure(wire.FailureRefused, "epoch %d has been pruned; the history starts at epoch %d", request.Epoch, floor)
 	}
-	membership := c.roster.GetMembership(request.Keyspace)
 	history := &wire.History{View: *membership.FindView(request.Position, request.Epoch), LastEpoch: c.roster.GetEpoch()}
 	if end := membership.FindViewEnd(request.Position, request.Epoch); end != 0 {
 		history.LastEpoch = end - 1

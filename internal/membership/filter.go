@@ -64,6 +64,14 @@ func (m *Member) acceptFilterGrant(grant *wire.Grant) {
 		s.floor, m.filterFloorTime = grant.Epoch+1, m.config.Host.Uptime()
 	}
 	s.coverage = s.coverage.Add(m.state.view.Prefix.Set(), coverage.Interval{Last: grant.FilterHorizon}).Trim(grant.FilterHorizon)
+	if suspension := grant.FilterSuspension; suspension != nil {
+		m.filterSuspensionEnd = m.config.Host.Uptime() + suspension.End.Since(grant.Epoch)
+	}
+}
+
+// GetEarlierRetention returns for how much longer the deadlines of earlier parameters can last. It may be negative.
+func (m *Member) GetEarlierRetention() time.Duration {
+	return m.filterSuspensionEnd - m.config.Host.Uptime()
 }
 
 // GetFilterFloor returns the epoch after the first grant since the latest unclean start, or 0, and the uptime of that grant.

@@ -130,6 +130,8 @@ type Member struct {
 	horizon view.Epoch
 	// filterFloorTime is as in GetFilterFloor.
 	filterFloorTime time.Duration
+	// filterSuspensionEnd is the uptime at which the latest wire.FilterSuspension ends.
+	filterSuspensionEnd time.Duration
 	// waivers is those of the latest grant.
 	waivers      []policy.Waiver
 	counterState counterState

@@ -24,10 +24,11 @@ func getFilterHorizonAge(parameters *config.Parameters) time.Duration {
 
 // suspendFilterHorizon waits out the deadlines that can be granted now with parameters, under whichever view.
 func (r *Roster) suspendFilterHorizon(parameters *config.Parameters) {
-	r.filterSuspension = &filterSuspension{max(r.getFilterSuspensionEnd(), r.epoch+view.Epoch(getFilterHorizonAge(parameters).Milliseconds()))}
+	r.filterSuspension = &filterSuspension{max(r.GetFilterSuspensionEnd(), r.epoch+view.Epoch(getFilterHorizonAge(parameters).Milliseconds()))}
 }
 
-func (r *Roster) getFilterSuspensionEnd() view.Epoch {
+// GetFilterSuspensionEnd returns the epoch until which GetFilterHorizon returns 0.
+func (r *Roster) GetFilterSuspensionEnd() view.Epoch {
 	if r.filterSuspension == nil {
 		return 0
 	}
@@ -39,7 +40,7 @@ func (r *Roster) getFilterSuspensionEnd() view.Epoch {
 // A majority of a view grants deadlines for as long as it is cut off, and its servers stay suspects for
 // as long. So the horizon is suspended by each hold that outlasts H, and by a revision that shortens K.
 func (r *Roster) GetFilterHorizon() view.Epoch {
-	if r.epoch < r.getFilterSuspensionEnd() {
+	if r.epoch < r.GetFilterSuspensionEnd() {
 		return 0
 	}
 	return r.epoch.Subtract(getFilterHorizonAge(r.parameters))

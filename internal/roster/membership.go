@@ -25,6 +25,8 @@ type Membership struct {
 	// wideViews caches the servers of past views from before the keyspace grew. All
 	// joiners of that time ask for the same few, and each would scan all the others.
 	wideViews map[view.ID][]*Server
+	// smallViews is in ascending order of epoch.
+	smallViews []SmallView
 
 	// expired is the servers with an expiryEpoch.
 	expired map[*Server]struct{}

@@ -18,7 +18,7 @@ func (r *Roster) EncodeRebuild(revisions config.Revisions, latest policy.Policy)
 	rebuilt.configuration = configuration{revisions: revisions, revisionEpoch: epoch, proposalEpoch: epoch}
 	rebuilt.updateParameters()
 	rebuilt.legacyDeadline = r.legacyDeadline
-	if end := r.getFilterSuspensionEnd(); end > r.epoch {
+	if end := r.GetFilterSuspensionEnd(); end > r.epoch {
 		rebuilt.filterSuspension = &filterSuspension{epoch + end - r.epoch}
 	}
 	// No sequence of an earlier history is used again. Statuses name the predecessor of a policy until it is installed.

@@ -139,6 +139,7 @@ func (r *Roster) pruneHistory() {
 	r.floor = floor
 	r.waivers = slices.DeleteFunc(r.waivers, func(w policy.Waiver) bool { return w.Epoch < floor })
 	for _, membership := range r.memberships {
+		membership.keepSmallViews(floor, r.GetFilterHorizon())
 		membership.prune(floor)
 	}
 	r.pruneAdmissions()

@@ -50,6 +50,7 @@ func (r *Roster) code(c *codec.Codec) {
 	r.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 	codec.Extension(c, filterHorizonExtension, &r.filterSuspension)
 	r.codeWaivedServers(c)
+	r.codeSmallViews(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

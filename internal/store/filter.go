@@ -11,8 +11,6 @@ type Filter interface {
 	// Merge keeps, for each fingerprint, the latest of each time. No quota refuses it: a
 	// new entry beyond Quota.MaxIntents is left out, and raises GetFullUntil instead.
 	Merge(entries []keyfilter.Entry) error
-	// MarkFull raises GetFullUntil to at least expiry.
-	MarkFull(expiry int64) error
 	// Expire removes the entries that expire at or before cutoff.
 	Expire(cutoff int64) error
 

@@ -152,6 +152,8 @@ type Grant struct {
 	// Companion answers that of the Renew. It is nil if that lease was refused,
 	// and has no companion itself.
 	Companion *Grant
+	// FilterSuspension is nil unless FilterHorizon is suspended. A companion has the same.
+	FilterSuspension *FilterSuspension
 }
 
 // Code implements codec.Value.
@@ -164,7 +166,19 @@ func (m *Grant) Code(c *codec.Codec) {
 		}
 		m.Companion.codeLease(c)
 	}
+	if codec.Extension(c, filterSuspensionExtension, &m.FilterSuspension); hasCompanion && c.IsDecoding() {
+		m.Companion.FilterSuspension = m.FilterSuspension
+	}
 }
+
+// filterSuspensionExtension is the number of Grant.FilterSuspension.
+const filterSuspensionExtension = 2
+
+// FilterSuspension lasts at least as long as every deadline that was granted under earlier parameters.
+type FilterSuspension struct{ End view.Epoch }
+
+// Code implements codec.Value.
+func (s *FilterSuspension) Code(c *codec.Codec) { codec.Uint(c, &s.End) }
 
 func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)

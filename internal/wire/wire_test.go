@@ -150,7 +150,7 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		}
 	case *Grant:
 		if value.Companion != nil {
-			value.Companion.Companion = nil
+			value.Companion.Companion, value.Companion.FilterSuspension = nil, value.FilterSuspension
 		}
 	case *SymbolSum:
 		if value.Count == 0 {
@@ -205,9 +205,17 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 }
 
+// removeExtensions leaves a message of which no prefix is a valid one.
+func removeExtensions(message Message) {
+	if grant, isGrant := message.(*Grant); isGrant {
+		grant.FilterSuspension = nil
+	}
+}
+
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
+		removeExtensions(message)
 		encoded := Encode(message)
 		for length := range encoded {
 			inputs = append(inputs, encoded[:length])

@@ -107,10 +107,6 @@ func (w *filterWrapper) Merge(entries []keyfilter.Entry) error {
 	return w.injector.runWrite(func() error { return w.Filter.Merge(entries) })
 }
 
-func (w *filterWrapper) MarkFull(expiry int64) error {
-	return w.injector.runWrite(func() error { return w.Filter.MarkFull(expiry) })
-}
-
 type catalogWrapper struct {
 	store.Catalog
 	injector *Injector

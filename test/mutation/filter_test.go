@@ -29,9 +29,9 @@ var filterMutations = []ruleMutation{
 	{"every restarted filter", "test/sim/recovery", "TestServersThatAllRestartedCoverTheirFiltersOnlyTogether", replacement{filterEvidencePath, "c.selectFullyPulledKeys(past.View, part.Keys, gap.Epoch)", "part.Keys"}},
 	{"a copier that was no replica", "test/sim/recovery", "TestNoFilterStandsForAReplicaThatNobodyHasPulled", replacement{filterEvidencePath, ".Subtract(past.GetKeysOf(s.id))", ""}},
 	{"the entries of a filter copy", "test/sim/recovery", lostHoldersTest, replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
-	{"the mark of a full filter", "test/sim/recovery", "TestSuccessorsInheritTheMarkOfAFullFilter", replacement{filterPullPath, "filter.MarkFull(reply.FullUntil)", "nil"}},
+	{"the mark of a full filter", "test/sim/recovery", "TestFullFiltersGiveSuccessorsNoCoverage", replacement{filterPullPath, "reply.FullUntil > c.Router.GetRetentionCutoff()", "false"}},
 	{"the deadlines of a filter copy", "test/sim/recovery", "TestJoinerMergesTheLatestDeadlineOfEachKey", replacement{filterPullPath, "first < len(entries) && err == nil", "false"}},
 	{"the filter copy after 3 losses", "test/sim/recovery", "TestFilterCopyWaitsOnlyWhileFewReplicasAreLost", replacement{"internal/replication/recovery/deferral.go", "minLateFilterCount = minLateCount - 1", "minLateFilterCount = 1"}},
 	{"the wait for filter successors", "test/sim/recovery", "TestFilterCoverageSurvivesGracefulStopsOfMostReplicas", replacement{"internal/replication/rebalance/leave.go", "filterTimeoutCount = 5", "filterTimeoutCount = 0"}},
-	{"the suspended filter horizon", "test/sim/recovery", "TestFilterGapLastsWhileAMajorityIsCutOff", replacement{"internal/roster/filter_horizon.go", "r.epoch < r.getFilterSuspensionEnd()", "false"}},
+	{"the suspended filter horizon", "test/sim/recovery", "TestFilterGapLastsWhileAMajorityIsCutOff", replacement{"internal/roster/filter_horizon.go", "r.epoch < r.GetFilterSuspensionEnd()", "false"}},
 }

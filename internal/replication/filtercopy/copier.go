@@ -168,7 +168,7 @@ func (c *Copier) fetchHistory() {
 		for _, past := range c.evidence.listViews(gap) {
 			gap.Keys = gap.Keys.Subtract(past.Prefix.Set())
 		}
-		if c.isFetchingHistory || gap.Keys.IsEmpty() || gap.Epoch < c.Member.GetHorizon() { // coordinators keep no older view
+		if c.isFetchingHistory || gap.Keys.IsEmpty() {
 			continue
 		}
 		c.isFetchingHistory = true

@@ -266,7 +266,7 @@ func (p *pull) send(r round) {
 			return
 		}
 		isFirst := p.received == nil
-		p.Router.Directory.Absorb(&reply.Context)
+		p.absorbReply(reply)
 		switch p.received, p.retryCount = &reply.Context, 0; {
 		case reply.Source == nil && isFirst && reply.Context.ViewEpoch < p.view.Epoch:
 			p.send(r) // with the view
@@ -391,7 +391,6 @@ func (p *pull) hasMostEntries() bool {
 
 // limitTimes lowers the times of reply to limit, so that a faulty server can make no entry permanent. It reports whether any was later.
 func limitTimes(reply *wire.PullFilterReply, limit int64) (isLowered bool) {
-	isLowered, reply.FullUntil = reply.FullUntil > limit, min(reply.FullUntil, limit)
 	for i := range reply.Difference.Entries {
 		entry := &reply.Difference.Entries[i]
 		isLowered, entry.Expiry, entry.Deadline = isLowered || entry.Expiry > limit, min(entry.Expiry, limit), min(entry.Deadline, limit)
@@ -399,19 +398,25 @@ func limitTimes(reply *wire.PullFilterReply, limit int64) (isLowered bool) {
 	return isLowered
 }
 
-// mergePage stores the entries of reply, and the mark of a full filter, without which a successor would cover what that has left out.
+// absorbReply takes the context of reply. A full filter has left entries out, so it is no source. Only
+// its deadlines remain in reply, since its other entries would fill this filter too.
+func (c *Copier) absorbReply(reply *wire.PullFilterReply) {
+	if c.Router.Directory.Absorb(&reply.Context); reply.FullUntil > c.Router.GetRetentionCutoff() {
+		reply.Source = nil
+		reply.Difference.Entries = slices.DeleteFunc(slices.Clone(reply.Difference.Entries), func(entry keyfilter.Entry) bool { return entry.Deadline == 0 })
+	}
+}
+
+// mergePage stores the entries of reply.
 func (p *pull) mergePage(reply *wire.PullFilterReply) {
 	filter, entries := p.Records.GetFilter(), reply.Difference.Entries
 	next := func() { p.advance(reply) }
-	if len(entries) == 0 && reply.FullUntil <= filter.GetFullUntil() {
+	if len(entries) == 0 {
 		next()
 		return
 	}
 	var err error
 	p.Budget.Offload(replica.ClassCopy, func() {
-		if reply.FullUntil > filter.GetFullUntil() {
-			err = filter.MarkFull(reply.FullUntil)
-		}
 		for first := 0; first < len(entries) && err == nil; first += maxMergeCount {
 			err = filter.Merge(entries[first:min(first+maxMergeCount, len(entries))])
 		}

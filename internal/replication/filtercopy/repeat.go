@@ -58,7 +58,7 @@ func (c *Copier) askCoverage(v *view.View, asked replica.Neighbor, timeout time.
 	}
 	host.Call(c.Router, asked.Endpoint, request, timeout, func(reply *wire.PullFilterReply, err error) {
 		if err == nil {
-			c.Router.Directory.Absorb(&reply.Context)
+			c.absorbReply(reply)
 		}
 		if err != nil || reply.Source == nil || checkCoverage(asked.Keys, reply.Source.Coverage) != nil {
 			done(nil, err)

@@ -35,7 +35,8 @@ func (rp *Replica) NewCopyValidator() CopyValidator {
 	validator := NewValidator(rp.Router, rp.Scheme)
 	maxExpiry = max(maxExpiry, validator.MaxExpiry.UnixMilli())
 	validator.MaxExpiry, validator.IsVerified = time.UnixMilli(math.MaxInt64), rp.Records.HasLease
-	validator.MaxDeadline = max(validator.MaxDeadline, networkTime.Add(parameters.GetRetention()).UnixMilli(), maxExpiry+parameters.GetDeadlineMargin().Milliseconds())
+	retention := max(parameters.GetRetention(), rp.Member.GetEarlierRetention())
+	validator.MaxDeadline = max(validator.MaxDeadline, networkTime.Add(retention).UnixMilli(), maxExpiry+parameters.GetDeadlineMargin().Milliseconds())
 	return CopyValidator{validator, maxExpiry}
 }
 

@@ -103,7 +103,8 @@ func (f *filter) appendRows(batch *kv.Batch, entries keyfilter.Entries) {
 }
 
 // plan adds to an update those of entries that raise the filter. It returns what must run once that is durable, or nil.
-func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry, fullUntil int64) (onCommit func()) {
+func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry) (onCommit func()) {
+	var fullUntil int64
 	deadlineCount, intentCount := f.GetCounts() // the updates in flight may exceed the limits
 	allStored := keyfilter.Entries(slices.Clone(entries))
 	raised := allStored[:0]
@@ -148,20 +149,15 @@ func (f *filter) planDeadlines(reader kv.Reader, batch *kv.Batch, records []reco
 			entries = append(slices.Grow(entries, len(records)-i), keyfilter.Entry{Fingerprint: fingerprint, Deadline: records[i].Deadline})
 		}
 	}
-	return f.plan(reader, batch, entries, 0)
-}
-
-func (f *filter) update(entries []keyfilter.Entry, fullUntil int64) error {
-	return f.database.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *memoryChange {
-		return &memoryChange{onCommit: f.plan(reader, batch, entries, fullUntil)}
-	})
+	return f.plan(reader, batch, entries)
 }
 
 // Merge implements store.Filter.
-func (f *filter) Merge(entries []keyfilter.Entry) error { return f.update(entries, 0) }
-
-// MarkFull implements store.Filter.
-func (f *filter) MarkFull(expiry int64) error { return f.update(nil, expiry) }
+func (f *filter) Merge(entries []keyfilter.Entry) error {
+	return f.database.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *memoryChange {
+		return &memoryChange{onCommit: f.plan(reader, batch, entries)}
+	})
+}
 
 // Expire implements store.Filter. After a failure the removed entries return at the next start.
 func (f *filter) Expire(cutoff int64) error {

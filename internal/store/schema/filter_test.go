@@ -69,7 +69,6 @@ func TestFullFilterRecordsTheExpiryOfWhatItOmits(t *testing.T) {
 		filter := open().GetFilter()
 		storetest.RequireNoError(t, filter.Merge([]keyfilter.Entry{newFilterEntry(1, 5, 0), newFilterEntry(2, 8, 0)}))
 		storetest.RequireNoError(t, filter.Merge([]keyfilter.Entry{newFilterEntry(1, 20, 0), newFilterEntry(3, 7, 0), newFilterEntry(4, 30, 30)}))
-		storetest.RequireNoError(t, filter.MarkFull(6000))
 		records := open()
 		requireFilterEntries(t, records, newFilterEntry(1, 20, 0), newFilterEntry(2, 0, 0), newFilterEntry(3, 0, 0), newFilterEntry(4, 30, 30))
 		if fullUntil := records.GetFilter().GetFullUntil(); fullUntil != 8000 {

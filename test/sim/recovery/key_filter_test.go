@@ -103,7 +103,7 @@ func TestRestoredFiltersProveNoAbsence(t *testing.T) {
 }
 
 // A flood has filled the filters, so no replica but the holders has the entry.
-func TestSuccessorsInheritTheMarkOfAFullFilter(t *testing.T) {
+func TestFullFiltersGiveSuccessorsNoCoverage(t *testing.T) {
 	n := newCoveredNetwork(t, 20, simtest.DisableTimedRepair)
 	n.SetQuota(store.Quota{MaxIntents: 1}, n.GetServers()...)
 	waitForFilterCoverage(n, time.Minute, n.GetServers()...)
@@ -114,8 +114,8 @@ func TestSuccessorsInheritTheMarkOfAFullFilter(t *testing.T) {
 	}
 	simtest.Crash(holders...)
 	n.Run(3 * n.Config.MembershipLease)
-	waitForFilterCoverage(n, time.Minute, n.AddClosestServers(content, 20)...)
-	expectNeverMissing(n, content, 20*time.Second)
+	n.AddClosestServers(content, 20)
+	expectNeverMissing(n, content, 80*time.Second)
 }
 
 func TestFiltersAreCopiedWhereAQuotaRefusesTheRecords(t *testing.T) {
