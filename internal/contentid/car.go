@@ -96,6 +96,33 @@ func (in *carInput) openPayload() error {
 	return err
 }
 
+// isAtPadding reports whether the next block has the length 0, as in a file that is padded for Filecoin.
+func (in *carInput) isAtPadding() (bool, error) {
+	if in.offset == in.end {
+		return false, nil
+	}
+	next, err := in.buffer.Peek(1)
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return bytes.Equal(next, []byte{0}), err
+}
+
+// skipPadding fails unless only zero bytes remain, since blocks after them would be missed.
+func (in *carInput) skipPadding() error {
+	for data := make([]byte, readBufferSize); ; {
+		count, err := in.Read(data)
+		switch {
+		case bytes.Count(data[:count], []byte{0}) != count:
+			return errors.New("its length is 0, but data follows")
+		case errors.Is(err, io.EOF) && (in.end == math.MaxInt64 || in.offset == in.end):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}
+
 // readCAR yields the CID of each block, without a check of its data. Inline blocks need no
 // provider, and are skipped. A file that ends within a block yields an error.
 func readCAR(source io.Reader, buffer *bufio.Reader, yield func(cid.Cid, error) bool) {
@@ -110,6 +137,15 @@ func readCAR(source io.Reader, buffer *bufio.Reader, yield func(cid.Cid, error) 
 	}
 	for err == nil {
 		blockNumber++
+		var isAtPadding bool
+		if isAtPadding, err = in.isAtPadding(); isAtPadding {
+			if err = in.skipPadding(); err == nil {
+				return
+			}
+		}
+		if err != nil {
+			break
+		}
 		startOffset := in.offset
 		var id cid.Cid
 		var size uint64

@@ -97,3 +97,16 @@ func FuzzReadCAR(f *testing.F) {
 		}
 	})
 }
+
+func TestCARFileMayEndWithZeroPadding(t *testing.T) {
+	content, expected := writeCAR(t, true, 0, 1, 2)
+	for _, size := range []int{1, 36, 100_000} {
+		padded := slices.Concat(content, make([]byte, size))
+		if ids, errs := readAll(bytes.NewReader(padded)); len(errs) > 0 || !slices.Equal(ids, expected) {
+			t.Errorf("with %d zero bytes: got %v and errors %v, expected %v", size, ids, errs, expected)
+		}
+		if _, errs := readAll(bytes.NewReader(append(padded, 1))); len(errs) != 1 || errors.Is(errs[0], ErrInvalid) {
+			t.Errorf("with data after %d zero bytes: got errors %v, expected one that ends the list", size, errs)
+		}
+	}
+}

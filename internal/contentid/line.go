@@ -12,43 +12,48 @@ import (
 // cellDelimiters surround a CID in a spreadsheet's export of one column, or in the output of jq.
 const cellDelimiters = "\",; \t"
 
+var pinTypes = []string{"recursive", "direct", "indirect"}
+
 // extractCID returns the CID in text, which is line without its comment. It knows
 // each format, because any other line with a CID may be the message of a failed command.
 func extractCID(line, text string) (string, error) {
-	switch fields := strings.Fields(text); {
-	case len(fields) > 1 && isPinType(fields[1]): // ipfs pin ls
-		if hasSecondPin(strings.Fields(line)) {
-			return "", fmt.Errorf("%w: the line has more than one pin, expected one per line", ErrInvalid)
-		}
-		return fields[0], nil
+	fields, index := strings.Fields(text), 0
+	switch {
+	case len(fields) == 0:
+		return line, nil
+	case len(fields) > 1 && slices.Contains(pinTypes, fields[1]): // ipfs pin ls
 	case len(fields) > 1 && fields[1] == "|": // ipfs-cluster-ctl pin ls
-		return fields[0], nil
 	case len(fields) > 1 && fields[0] == "added": // ipfs add
-		return fields[1], nil
+		index = 1
 	case strings.HasPrefix(fields[0], "{"): // Kubo's RPC API
 		var value struct{ Ref, Cid, Hash, Err string }
 		if json.Unmarshal([]byte(line), &value) != nil || value.Err != "" || value.Ref+value.Cid+value.Hash == "" {
 			return "", fmt.Errorf("%w %.120q: expected one JSON object with a CID in Ref, Cid or Hash, and without Err", ErrInvalid, line)
 		}
 		return cmp.Or(value.Ref, value.Cid, value.Hash), nil
+	default:
+		return cmp.Or(strings.Trim(text, cellDelimiters), line), nil
 	}
-	return strings.Trim(text, cellDelimiters), nil
+	if hasSecondEntry(strings.Fields(line)) {
+		return "", errJoinedLines
+	}
+	return fields[index], nil
 }
 
-func isPinType(field string) bool {
-	return slices.Contains([]string{"recursive", "direct", "indirect"}, field)
-}
-
-func hasSecondPin(fields []string) bool {
-	for i := 3; i < len(fields); i++ {
-		if !isPinType(fields[i]) {
-			continue
-		}
-		if _, err := Parse(fields[i-1]); err == nil {
-			return true
-		}
+// isComment reports whether line is blank or a comment. header is nil unless the list is a table.
+// A cell may start with "#" too, so a line that may be a row with a CID is none.
+func isComment(line string, header *table) bool {
+	text, comment, _ := strings.Cut(line, "#")
+	switch {
+	case strings.TrimSpace(strings.Trim(text, cellDelimiters)) != "":
+		return false
+	case header == nil && strings.TrimSpace(text) == "":
+		return true
+	case header == nil:
+		return !containsCID(comment)
 	}
-	return false
+	cells := splitRow(line, header.delimiter)
+	return header.cidIndex == 0 && strings.HasPrefix(line, "#") || len(cells) < 2 || !slices.ContainsFunc(cells[1:], containsCID)
 }
 
 // table is the layout of a CSV or TSV list.
@@ -69,6 +74,10 @@ func parseHeader(line string) *table {
 }
 
 func (t *table) extractCID(line, _ string) (string, error) {
+	// Neither guess is safe: --replace withdraws a skipped row, and unprovide one that is read.
+	if strings.HasPrefix(strings.TrimLeft(line, " "), "#") {
+		return "", fmt.Errorf(`%w: the row starts with "#", so it may be a comment; quote its first cell, or delete the row`, ErrInvalid)
+	}
 	cells := splitRow(line, t.delimiter)
 	if len(cells) != t.columnCount {
 		return "", fmt.Errorf("%w: the row has %d cells, expected the %d of the header", ErrInvalid, len(cells), t.columnCount)

@@ -3,10 +3,12 @@ package contentid
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -21,6 +23,9 @@ const (
 	// maxHeaderLineNumber leaves room for a title above a header.
 	maxHeaderLineNumber = 10
 )
+
+// numberColumn matches a header whose first column is named "#".
+var numberColumn = regexp.MustCompile(`^"?#"?[,;\t]`)
 
 // ReadList streams the CIDs of a CAR file, a UTF-8 list, or a UTF-16 one with a byte order mark.
 // A list has one CID per line, in a format of extractCID or under a header that names the
@@ -40,7 +45,10 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 		}
 		decoded := transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 		reader := lineReader{input: bufio.NewReader(decoded)}
+		var header *table
 		extract, expectsHeader := extractCID, true
+		// A comment may name a CID, unless its line is the whole list.
+		firstLine, lineCount := "", 0
 		for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
 			line, err := reader.readLine()
 			if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
@@ -49,8 +57,11 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			}
 			// Concatenated files have a byte order mark at the start of a later line.
 			line = strings.TrimPrefix(line, "\ufeff")
-			text, _, _ := strings.Cut(line, "#")
-			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
+			if strings.TrimSpace(line) != "" {
+				firstLine, lineCount = cmp.Or(firstLine, line), lineCount+1
+			}
+			isHeader := expectsHeader && numberColumn.MatchString(line) && parseHeader(line) != nil
+			if !isHeader && isComment(line, header) {
 				continue
 			}
 			// A title above the header is a bad line, since it could be the message of a failed command.
@@ -58,12 +69,13 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 				continue
 			}
 			if expectsHeader {
-				if header := parseHeader(line); header != nil {
+				if header = parseHeader(line); header != nil {
 					extract, expectsHeader = header.extractCID, false
 					continue
 				}
 			}
 			id := cid.Undef
+			text, _, _ := strings.Cut(line, "#")
 			if text, err = extract(line, text); err == nil {
 				id, err = Parse(text)
 			}
@@ -76,6 +88,9 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if !yield(id, err) {
 				return
 			}
+		}
+		if lineCount == 1 && hasCIDInComment(firstLine) {
+			yield(cid.Undef, errJoinedLines)
 		}
 	}
 }
