@@ -51,11 +51,7 @@ func (a *api) getGroupRoutes() []route {
 }
 
 func (a *api) getGroup(r *http.Request) (node.Group, error) {
-	query, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil || len(query["name"]) != 1 {
-		return node.Group{}, newError(http.StatusBadRequest, "the query is invalid, expected one percent-encoded name")
-	}
-	group, err := a.peer.GetGroup(query.Get("name"))
+	group, err := a.peer.GetGroup(r.URL.Query().Get("name"))
 	if err != nil {
 		return group, newError(http.StatusBadRequest, "%v", err)
 	}
@@ -67,9 +63,6 @@ func (a *api) getProvidedSet(r *http.Request) (providedSet, error) {
 	if r.URL.Path == groupPath || r.URL.Path == groupWithdrawPath {
 		return a.getGroup(r)
 	}
-	if r.URL.Query().Has("group") {
-		return nil, newError(http.StatusBadRequest, "this path takes no group; use %s?name=NAME", groupPath)
-	}
 	return a.peer, nil
 }
 
@@ -77,6 +70,9 @@ func (a *api) withdrawGroup(r *http.Request) (any, error) {
 	group, err := a.getGroup(r)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := decodeBody[struct{}](r); err != nil {
+		return nil, newError(http.StatusBadRequest, "DELETE withdraws the whole group, and takes no body; POST some of its ids to %s", groupWithdrawPath)
 	}
 	withdraw, err := a.selectWithdrawal(r, group)
 	if err != nil {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -81,9 +79,6 @@ func (a *api) provide(r *http.Request) (any, error) {
 		return nil, err
 	}
 	cids, multihashes, err := decodeCIDs(r)
-	if err == nil {
-		_, err = a.getProvidedSet(r)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,13 +110,13 @@ func newHolderCounts(result announce.Result) map[keyspace.Version]int {
 
 // selectWithdrawal returns the method of target that the query of r asks for.
 func (a *api) selectWithdrawal(r *http.Request, target providedSet) (func(context.Context, [][]byte) (int, error), error) {
+	isAtExpiry, err := parseBoolean(r, "at_expiry", false)
+	if err != nil {
+		return nil, err
+	}
 	withdraw := target.Withdraw
-	// A misspelled value must not hide records that were meant to stay.
-	switch values := r.URL.Query()["at_expiry"]; {
-	case slices.Equal(values, []string{"true"}):
+	if isAtExpiry {
 		withdraw = target.WithdrawAtExpiry
-	case values != nil && !slices.Equal(values, []string{"false"}):
-		return nil, newError(http.StatusBadRequest, "at_expiry is %q, expected true or false", strings.Join(values, ","))
 	}
 	return func(ctx context.Context, multihashes [][]byte) (int, error) {
 		a.provideOrder.noteWithdrawal(multihashes)

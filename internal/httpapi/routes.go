@@ -61,7 +61,7 @@ func (a *api) getRoutes() []route {
 func (a *api) newMux(routes []route) *http.ServeMux {
 	mux := http.NewServeMux()
 	for _, route := range routes {
-		handler := a.limitRequests(route.access, route.handler)
+		handler := a.limitRequests(route.access, requireKnownQuery(route.pattern, route.handler))
 		if route.access == accessAdmin {
 			handler = a.requireAdmin(handler)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -50,8 +49,8 @@ func ParseSampleRatio(text string) (float64, error) {
 }
 
 func parseVerifyOptions(r *http.Request) (options node.VerifyOptions, err error) {
-	query, err := url.ParseQuery(r.URL.RawQuery) // URL.Query would drop "sample=1%" silently
-	if err == nil && query.Has("sample") {
+	query := r.URL.Query()
+	if query.Has("sample") {
 		options.SampleRatio, err = ParseSampleRatio(query.Get("sample"))
 	}
 	if err == nil && query.Has("min_holders") {
