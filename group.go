@@ -67,14 +67,12 @@ func (g *Group) WithdrawAtExpiry(ctx context.Context, ids ...cid.Cid) (int, erro
 
 // WithdrawAll is Withdraw for every id of the group. After an error or a crash, the group has the rest, and the call can be repeated.
 func (g *Group) WithdrawAll(ctx context.Context) (int, error) {
-	withdrawnCount, _, err := g.group.WithdrawAll(ctx, g.group.Withdraw)
-	return withdrawnCount, err
+	return g.group.WithdrawAll(ctx, g.group.Withdraw)
 }
 
 // WithdrawAllAtExpiry is WithdrawAll as in [Peer.WithdrawAtExpiry].
 func (g *Group) WithdrawAllAtExpiry(ctx context.Context) (int, error) {
-	withdrawnCount, _, err := g.group.WithdrawAll(ctx, g.group.WithdrawAtExpiry)
-	return withdrawnCount, err
+	return g.group.WithdrawAll(ctx, g.group.WithdrawAtExpiry)
 }
 
 func newRawCID(multihash []byte) cid.Cid { return cid.NewCidV1(cid.Raw, multihash) }

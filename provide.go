@@ -69,7 +69,7 @@ func (p *Peer) ProvideStream(ctx context.Context, ids iter.Seq2[cid.Cid, error],
 // ReplaceProvided makes the peer provide exactly ids. It is ProvideStream, after
 // which it withdraws every other id and returns their number. It withdraws nothing
 // after an error, and treats an empty sequence as one. It keeps the ids of every [Group], and the record of the
-// peer's own id, which has its addresses. Concurrent calls run one after the other.
+// peer's own id, which has its addresses. Concurrent calls for the same set run one after the other.
 func (p *Peer) ReplaceProvided(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, int, error) {
 	progress, withdrawnCount, err := p.node.ReplaceProvided(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress), nil)
 	return newProvideProgress(progress), withdrawnCount, err

@@ -32,6 +32,8 @@ type listFinder struct {
 	mutex  sync.Mutex
 	output *bufio.Writer
 	counts httpapi.FindCounts
+	// partialCount is the found ids whose list of providers may be partial.
+	partialCount int
 	// reason is that of the last id without a definite outcome.
 	reason string
 }
@@ -72,6 +74,9 @@ func (f *listFinder) run(command *cobra.Command, client *httpapi.Client) error {
 	if bar.finish(); f.sentCount.Load() > 0 || inputErr == nil {
 		command.PrintErrf("found %d, not found %d, unavailable %d, invalid %d\n", f.counts.Found, f.counts.NotFound, f.counts.Unavailable+f.counts.VersionRefused, f.input.invalidCount)
 	}
+	if f.partialCount > 0 {
+		command.PrintErrf("warning: the providers of %d of the CIDs may be partial: the lookup ended at its limit, or before a quorum of servers had answered\n", f.partialCount)
+	}
 	if requestErr != nil {
 		requestErr = fmt.Errorf("the output is incomplete: %w", requestErr)
 	}
@@ -88,13 +93,18 @@ func waitFor(ctx context.Context, delay time.Duration) {
 func (f *listFinder) printResponse(response *httpapi.FindResponse) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.counts.AddOutcome(response.Outcome)
+	if f.counts.AddOutcome(response.Outcome); response.IsPartial {
+		f.partialCount++
+	}
 	if f.reason = cmp.Or(response.Reason, f.reason); f.isJSON {
 		return json.NewEncoder(f.output).Encode(response)
 	}
 	_, _ = f.output.WriteString(escapeControlCharacters(response.CID + " " + string(response.Outcome))) // the last write has the error
 	for _, provider := range response.Providers {
 		_, _ = f.output.WriteString(" " + provider.ID.String())
+	}
+	if response.IsPartial {
+		_, _ = f.output.WriteString(" partial")
 	}
 	return f.output.WriteByte('\n')
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 
+	"github.com/ipfs/go-cid"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/httpapi"
@@ -49,6 +51,27 @@ func printGroupWithdrawal(command *cobra.Command, withdrawal httpapi.GroupWithdr
 	if isJSON {
 		return PrintJSON(command, withdrawal)
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "withdrawn %d, kept for other groups %d\n", withdrawal.Withdrawn, withdrawal.Kept)
+	text := fmt.Sprintf("withdrawn %d, kept for other groups %d", withdrawal.Withdrawn, withdrawal.Kept-withdrawal.Ungrouped)
+	if withdrawal.Ungrouped > 0 {
+		text += fmt.Sprintf(", kept without a group %d", withdrawal.Ungrouped)
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), text)
 	return err
+}
+
+// withdrawFromGroup takes one batch out of the group of client. It does not count the ids with isRepeat as kept again.
+func withdrawFromGroup(ctx context.Context, client *httpapi.Client, ids []cid.Cid, isRepeat []bool, isAtExpiry bool) (total httpapi.GroupWithdrawal, err error) {
+	batches := map[bool][]string{}
+	for index, id := range ids {
+		batches[isRepeat[index]] = append(batches[isRepeat[index]], id.String())
+	}
+	if len(batches[false]) > 0 {
+		total, err = client.WithdrawFromGroup(ctx, batches[false], isAtExpiry)
+	}
+	if err == nil && len(batches[true]) > 0 {
+		var repeated httpapi.GroupWithdrawal
+		repeated, err = client.WithdrawFromGroup(ctx, batches[true], isAtExpiry)
+		total.Withdrawn += repeated.Withdrawn
+	}
+	return total, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
 	"iter"
 	"os"
 	"time"
@@ -34,6 +35,8 @@ type cidInput struct {
 	hasEmptySource bool
 	// hasPipe means that a list is not a regular file. It is set before the first batch.
 	hasPipe bool
+	// isRepeat says for each id of the current batch whether distinctCount has it already.
+	isRepeat []bool
 }
 
 // parsedCID is a CID or the reason why an argument or line is not one.
@@ -90,6 +93,7 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 		var received []parsedCID
 		var batch []cid.Cid
 		var readErr error
+		in.isRepeat = in.isRepeat[:0]
 		received, isOpen = contentid.ReceiveBatch(ctx, items, httpapi.MaxCIDCount, batchDelay)
 		for index := 0; index < len(received) && readErr == nil; index++ {
 			switch item := received[index]; {
@@ -101,7 +105,8 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			default:
 				batch = append(batch, item.id)
 				hash := maphash.Bytes(seed, item.id.Hash())
-				if _, isSeen := seen[hash]; !isSeen {
+				_, isSeen := seen[hash]
+				if in.isRepeat = append(in.isRepeat, isSeen); !isSeen {
 					if in.distinctCount++; len(seen) < maxRememberedCount {
 						seen[hash] = struct{}{}
 					}
@@ -127,6 +132,16 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 		}
 	}
 	return nil
+}
+
+// isPipe reports whether input may end early without an error, when the command that writes it fails.
+func isPipe(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return true
+	}
+	info, err := file.Stat()
+	return err != nil || !info.Mode().IsRegular()
 }
 
 // cidSource is the arguments or one list.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"strings"
 	"sync"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/node"
 )
 
 // maxSpellingCount is the leading CIDs whose version and codec the output repeats.
@@ -71,9 +71,20 @@ func newProvideCommand(program Program) *cobra.Command {
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
 	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id that no group has, unless a list is empty or has an error")
 	command.Flags().Var(&p.group, "group", "add the ids to a group, such as that of a pin; --replace then applies to this group alone")
-	command.Flags().BoolVarP(&p.isConfirmed, "yes", "y", false, fmt.Sprintf("let --replace withdraw more than %d%% of the ids, or more than %d, for a list from a pipe", maxUnconfirmedPercent, maxUnconfirmedCount))
+	command.Flags().BoolVarP(&p.isConfirmed, "yes", "y", false, fmt.Sprintf("let --replace withdraw more than %d%% of the ids, or more than %d, for a list from a pipe", node.MaxUnlistedPercent, node.MaxUnlistedCount))
 	command.AddCommand(newProvideStatusCommand(), newProvideListCommand(), newProvideVerifyCommand(), newProvideGroupsCommand(), newProvideBackupCommand(), newProvideRestoreCommand(program))
 	return command
+}
+
+// observedWriter notes whether anything was written.
+type observedWriter struct {
+	io.Writer
+	hasData bool
+}
+
+func (w *observedWriter) Write(data []byte) (int, error) {
+	w.hasData = w.hasData || len(data) > 0
+	return w.Writer.Write(data)
 }
 
 func newProvideListCommand() *cobra.Command {
@@ -82,7 +93,11 @@ func newProvideListCommand() *cobra.Command {
 		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
 			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 			defer cancel()
-			return group.scopeClient(client).ListProvided(ctx, command.OutOrStdout())
+			output := &observedWriter{Writer: command.OutOrStdout()}
+			if err := group.scopeClient(client).ListProvided(ctx, output); err != nil || group == "" || output.hasData {
+				return err
+			}
+			return newExitError(ExitNotFound, "there is no group %q; `provide groups` lists the groups", string(group))
 		})
 	command.Flags().Var(&group, "group", "print only the ids of this group")
 	return command
@@ -119,6 +134,17 @@ func explainUnconfirmed(ctx context.Context, client *httpapi.Client, unconfirmed
 	return newExitError(ExitUnavailable, "too few servers confirmed %d of the records; the peer keeps retrying them%s", unconfirmedCount, cause)
 }
 
+// selectCall returns the method of client that takes the list. The input's files must be open.
+func (p *provideCommand) selectCall(client *httpapi.Client) func(context.Context, io.Reader, time.Duration, func(httpapi.ProvideProgress)) (httpapi.ProvideProgress, error) {
+	switch {
+	case !p.isReplacement:
+		return client.ProvideList
+	case p.input.hasPipe && !p.isConfirmed:
+		return client.ReplaceProvidedFromPipe
+	}
+	return client.ReplaceProvided
+}
+
 // send streams the valid CIDs to the peer, in one request that begins with the first.
 func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, arguments []string) (provideSummary, error) {
 	ctx, cancel := watchProcess(command.Context(), client, p.timeout+ResponseMargin)
@@ -133,25 +159,17 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	reader, writer := io.Pipe()
 	// The HTTP client does not return while it is reading the body.
 	defer context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })()
-	spellings, sendList := map[string]cid.Cid{}, client.ProvideList
-	if p.isReplacement {
-		sendList = client.ReplaceProvided
-	}
-	listed := replacementList{seed: maphash.MakeSeed()}
-	needsSizeCheck := func() bool { return p.isReplacement && p.input.hasPipe && !p.isConfirmed }
+	spellings := map[string]cid.Cid{}
 	inputErr := p.input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
 		if len(spellings) == 0 {
 			request.Go(func() {
 				defer cancel()
-				last, requestErr = sendList(ctx, reader, p.timeout, bar.draw)
+				last, requestErr = p.selectCall(client)(ctx, reader, p.timeout, bar.draw)
 			})
 		}
 		for _, id := range ids {
 			if _, exists := spellings[string(id.Hash())]; !exists && len(spellings) < maxSpellingCount {
 				spellings[string(id.Hash())] = id
-			}
-			if needsSizeCheck() {
-				listed.addID(id.Hash())
 			}
 		}
 		_, err := io.WriteString(writer, strings.Join(formatCIDs(ids), "\n")+"\n")
@@ -160,8 +178,6 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	var incompleteErr error
 	if p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || p.input.hasEmptySource) {
 		incompleteErr = newExitError(ExitUsage, "nothing was withdrawn, because a list is empty or has errors")
-	} else if needsSizeCheck() {
-		incompleteErr = listed.checkWithdrawalSize(ctx, client)
 	}
 	if incompleteErr != nil && len(spellings) > 0 { // an invalid line lets the peer announce the others, and withdraw nothing
 		_, _ = io.WriteString(writer, "incomplete\n") // fails only if the request has
@@ -170,6 +186,10 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	request.Wait()
 	if incompleteErr != nil && (last.Error == httpapi.InvalidLinesMessage || len(spellings) == 0) {
 		requestErr, inputErr = nil, errors.Join(inputErr, incompleteErr)
+	}
+	if last.Unlisted > 0 {
+		requestErr, inputErr = nil, newExitError(ExitUsage, "%s; write the list to a file and check that command's exit code, or pass --yes",
+			escapeControlCharacters(strings.TrimSuffix(last.Error, httpapi.ShortListAdvice)))
 	}
 	if bar.finish(); last.Warning != "" {
 		command.PrintErrln("warning:", escapeControlCharacters(last.Warning))

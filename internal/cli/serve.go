@@ -129,6 +129,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	if len(upstreamURLs) > 0 {
 		d.api.Upstreams = upstream.NewRouters(upstreamURLs, time.Duration(d.settings.UpstreamTimeout), n.Registry())
 	}
+	d.api.SpoolDirectory = d.path
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
 	return d.serve(ctx, n, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewPeerServer(n, api) }, func() {
 		if err := n.Leave(context.WithoutCancel(ctx), time.Duration(d.settings.HandoffTimeout)); err != nil {

@@ -12,9 +12,11 @@ import (
 
 // unprovideSummary is the output of the unprovide command.
 type unprovideSummary struct {
-	Withdrawn   int `json:"withdrawn"`
-	NotProvided int `json:"not_provided"`
-	Invalid     int `json:"invalid"`
+	Withdrawn int `json:"withdrawn"`
+	// Kept is set with --group.
+	Kept        *int `json:"kept,omitempty"`
+	NotProvided int  `json:"not_provided"`
+	Invalid     int  `json:"invalid"`
 }
 
 func newUnprovideCommand() *cobra.Command {
@@ -44,7 +46,13 @@ func newUnprovideCommand() *cobra.Command {
 			if isAtExpiry {
 				withdraw = client.WithdrawAtExpiry
 			}
+			keptCount := 0
 			err := input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
+				if group != "" {
+					withdrawal, err := withdrawFromGroup(ctx, client, ids, input.isRepeat, isAtExpiry)
+					summary.Withdrawn, keptCount = summary.Withdrawn+withdrawal.Withdrawn, keptCount+withdrawal.Kept
+					return err
+				}
 				withdrawnCount, err := withdraw(ctx, formatCIDs(ids))
 				summary.Withdrawn += withdrawnCount
 				return err
@@ -52,10 +60,10 @@ func newUnprovideCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			summary.NotProvided = max(input.distinctCount-summary.Withdrawn, 0)
+			summary.NotProvided = max(input.distinctCount-summary.Withdrawn-keptCount, 0)
 			label := "not provided"
 			if group != "" {
-				label = "in other groups or none"
+				summary.Kept, label = &keptCount, fmt.Sprintf("kept %d, not provided", keptCount)
 			}
 			if summary.Invalid = input.invalidCount; isJSON {
 				err = PrintJSON(command, summary)

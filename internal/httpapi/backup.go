@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 )
@@ -33,5 +34,17 @@ func (a *api) writeBackup(w http.ResponseWriter, r *http.Request) {
 
 // WriteBackup writes a backup of the peer's catalog to output.
 func (c *Client) WriteBackup(ctx context.Context, output io.Writer) error {
-	return c.download(ctx, backupPath, output)
+	request, err := c.newRequest(ctx, backupPath, nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.send(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if _, err := io.Copy(output, response.Body); err != nil {
+		return fmt.Errorf("the response is incomplete: %w", err)
+	}
+	return nil
 }

@@ -184,6 +184,9 @@ func (c *Client) send(request *http.Request) (*http.Response, error) {
 	defer response.Body.Close()
 	failure := &Error{StatusCode: response.StatusCode}
 	if json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(failure) != nil || failure.Message == "" {
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			return nil, fmt.Errorf("the proxy at %s answered %s; lift its limit, which is client_max_body_size in nginx", c.baseURL, response.Status)
+		}
 		return nil, fmt.Errorf("%s is not a Wayfern API: it answered %s", c.baseURL, response.Status)
 	}
 	return nil, failure

@@ -2,15 +2,10 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"io"
-	"iter"
 	"net/http"
 	"time"
 
-	"github.com/ipfs/go-cid"
-
-	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node"
 )
@@ -47,45 +42,26 @@ type findLine struct {
 	streamEnd
 }
 
-// listErrors is the bad lines of a list. LineErrors is a sample.
-type listErrors struct {
-	Invalid    int      `json:"invalid,omitempty"`
-	LineErrors []string `json:"line_errors,omitempty"`
-}
-
-// readList yields the valid CIDs of list, and any error that ends it.
-func (e *listErrors) readList(list io.Reader) iter.Seq2[cid.Cid, error] {
-	return func(yield func(cid.Cid, error) bool) {
-		for id, err := range contentid.ReadList(list) {
-			if errors.Is(err, contentid.ErrInvalid) {
-				if e.Invalid++; len(e.LineErrors) < maxLineErrorCount {
-					e.LineErrors = append(e.LineErrors, err.Error())
-				}
-			} else if !yield(id, err) {
-				return
-			}
-		}
-	}
-}
-
 // findList reads a list of any length while it writes one line for each id.
 func (a *api) findList(w http.ResponseWriter, r *http.Request) {
 	timeout, err := parseTimeout(r, lookup.DefaultTimeout)
-	var lines *lineWriter
+	var list *listRequest
 	if err == nil {
-		lines, err = newLineWriter(w)
+		list, err = newListRequest(w, r)
 	}
 	if err != nil {
 		writeError(w, err)
 		return
 	}
 	last := findLine{FindCounts: &FindCounts{}}
-	err = a.peer.FindStream(r.Context(), last.readList(r.Body), lookup.Options{Timeout: timeout}, func(result node.StreamedResult) {
+	// A caller may send its whole list before it reads a result.
+	err = a.peer.FindStream(r.Context(), list.readAhead(a.config.SpoolDirectory), lookup.Options{Timeout: timeout}, func(result node.StreamedResult) {
 		last.AddOutcome(result.Outcome)
-		lines.writeLine(newFindResponse(result.CID.String(), result.Result))
+		list.writeLine(newFindResponse(result.CID.String(), result.Result))
 	})
-	last.streamEnd = newStreamEnd(err)
-	lines.finish(last)
+	list.stopReading()
+	last.listErrors, last.streamEnd = list.badLines, newStreamEnd(err)
+	list.finish(last)
 }
 
 // FindList looks up a list with one CID per line, and passes each outcome to onResponse, whose error ends the call.

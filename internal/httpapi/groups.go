@@ -26,17 +26,18 @@ const (
 // providedSet is a whole catalog, or a node.Group.
 type providedSet interface {
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
-	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
+	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), options *node.ReplaceOptions) (announce.Progress, int, error)
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (int, error)
 }
 
-// GroupWithdrawal is the end of withdrawing a whole group.
+// GroupWithdrawal is the end of withdrawing ids from a group.
 type GroupWithdrawal struct {
 	Withdrawn int `json:"withdrawn"`
-	// Kept is the ids that stay provided, because other groups have them.
-	Kept int `json:"kept"`
+	// Kept is the ids that stay provided. Ungrouped is those of them that no group has, but that were also provided without one.
+	Kept      int `json:"kept"`
+	Ungrouped int `json:"ungrouped,omitempty"`
 }
 
 func (a *api) getGroupRoutes() []route {
@@ -45,7 +46,7 @@ func (a *api) getGroupRoutes() []route {
 		{"POST " + groupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"PUT " + groupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"DELETE " + groupPath, accessAdmin, a.requirePeer(jsonHandler(a.withdrawGroup))},
-		{"POST " + groupWithdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
+		{"POST " + groupWithdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdrawFromGroup))},
 		{"GET " + groupsPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listGroups))},
 	}
 }
@@ -60,35 +61,61 @@ func (a *api) getGroup(r *http.Request) (node.Group, error) {
 
 // getProvidedSet returns what the path of r applies to.
 func (a *api) getProvidedSet(r *http.Request) (providedSet, error) {
-	if r.URL.Path == groupPath || r.URL.Path == groupWithdrawPath {
+	if r.URL.Path == groupPath {
 		return a.getGroup(r)
 	}
 	return a.peer, nil
 }
 
+// selectGroupWithdrawal is selectWithdrawal for the group of r. withdraw adds its counts to response.
+func (a *api) selectGroupWithdrawal(r *http.Request, response *GroupWithdrawal) (group node.Group, withdraw func(context.Context, [][]byte) (int, error), err error) {
+	if group, err = a.getGroup(r); err != nil {
+		return group, nil, err
+	}
+	withdrawUncounted, err := a.selectWithdrawal(r, group)
+	return group, func(ctx context.Context, multihashes [][]byte) (int, error) {
+		withdrawnCount, err := withdrawUncounted(ctx, multihashes)
+		if response.Withdrawn += withdrawnCount; err != nil {
+			return withdrawnCount, err
+		}
+		keptCount, ungroupedCount, err := group.CountKept(ctx, multihashes)
+		response.Kept, response.Ungrouped = response.Kept+keptCount, response.Ungrouped+ungroupedCount
+		return withdrawnCount, err
+	}, err
+}
+
 func (a *api) withdrawGroup(r *http.Request) (any, error) {
-	group, err := a.getGroup(r)
+	response := &GroupWithdrawal{}
+	group, withdraw, err := a.selectGroupWithdrawal(r, response)
 	if err != nil {
 		return nil, err
 	}
 	if _, err := decodeBody[struct{}](r); err != nil {
 		return nil, newError(http.StatusBadRequest, "DELETE withdraws the whole group, and takes no body; POST some of its ids to %s", groupWithdrawPath)
 	}
-	withdraw, err := a.selectWithdrawal(r, group)
+	_, err = group.WithdrawAll(r.Context(), withdraw)
+	return response, err
+}
+
+func (a *api) withdrawFromGroup(r *http.Request) (any, error) {
+	response := &GroupWithdrawal{}
+	_, withdraw, err := a.selectGroupWithdrawal(r, response)
 	if err != nil {
 		return nil, err
 	}
-	var response GroupWithdrawal
-	response.Withdrawn, response.Kept, err = group.WithdrawAll(r.Context(), withdraw)
+	_, multihashes, err := decodeCIDs(r)
+	if err == nil {
+		_, err = withdraw(r.Context(), multihashes)
+	}
 	return response, err
 }
 
 // listGroups writes the size and the name of one group per line.
 func (a *api) listGroups(w http.ResponseWriter, r *http.Request) {
-	writeLines(w, a.peer.ListGroups(r.Context()), func(group store.GroupSize) string { return fmt.Sprintf("%d %s", group.Count, group.Name) })
+	writeListing(a, w, r, a.peer.ListGroups(r.Context()), func(group store.GroupSize) listingLine { return listingLine{Name: group.Name, IDCount: group.Count} })
 }
 
-// InGroup returns a client whose ProvideList, ReplaceProvided, ListProvided, Withdraw and WithdrawAtExpiry apply to the group name.
+// InGroup returns a client whose lists, listings and withdrawals apply to the group name.
 func (c *Client) InGroup(name string) *Client {
 	grouped := *c
 	grouped.groupQuery = "?name=" + url.QueryEscape(name)
@@ -108,7 +135,12 @@ func (c *Client) WithdrawGroup(ctx context.Context, isAtExpiry bool) (GroupWithd
 	return callWithMethod[GroupWithdrawal](ctx, c, http.MethodDelete, c.selectPath(groupPath, groupPath, fmt.Sprintf("?at_expiry=%t", isAtExpiry)), struct{}{})
 }
 
+// WithdrawFromGroup is WithdrawGroup for at most MaxCIDCount CIDs.
+func (c *Client) WithdrawFromGroup(ctx context.Context, cids []string, isAtExpiry bool) (GroupWithdrawal, error) {
+	return call[GroupWithdrawal](ctx, c, c.selectPath(groupWithdrawPath, groupWithdrawPath, fmt.Sprintf("?at_expiry=%t", isAtExpiry)), cidsRequest{cids})
+}
+
 // ListGroups writes the size and the name of each group to output, one per line.
 func (c *Client) ListGroups(ctx context.Context, output io.Writer) error {
-	return c.download(ctx, groupsPath, output)
+	return c.downloadListing(ctx, groupsPath, output)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/survey"
@@ -218,7 +219,7 @@ func (*mockPeer) ProbeCoordinators(context.Context) ([]membership.CoordinatorHea
 	return nil, context.Canceled
 }
 
-func (m *mockPeer) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), _ func([][]byte)) (announce.Progress, int, error) {
+func (m *mockPeer) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), _ *node.ReplaceOptions) (announce.Progress, int, error) {
 	progress, err := m.ProvideStream(ctx, multihashes, timeout, onProgress)
 	return progress, 0, err
 }

@@ -3,17 +3,19 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/node"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	maxLineErrorCount = 100
 	// InvalidLinesMessage is ProvideProgress.Error of a replacement that failed only because of its list.
 	InvalidLinesMessage = "the list has invalid lines, so nothing was withdrawn"
+	// ShortListAdvice ends ProvideProgress.Error if Unlisted is set.
+	ShortListAdvice = "; send the list with a Content-Length, or add is_complete=true"
 )
 
 // ProvideProgress is one line of the response to a list of CIDs. The counts are
@@ -39,6 +43,8 @@ type ProvideProgress struct {
 	Invalid int  `json:"invalid,omitempty"`
 	// Withdrawn is the ids that a replacement of the catalog has removed.
 	Withdrawn int `json:"withdrawn,omitempty"`
+	// Unlisted is the ids that a replacement has kept only because its list may be cut off.
+	Unlisted int `json:"unlisted,omitempty"`
 	// LineErrors and UnconfirmedCIDs are samples. The CIDs are version 1, with the raw codec.
 	LineErrors      []string `json:"line_errors,omitempty"`
 	UnconfirmedCIDs []string `json:"unconfirmed_cids,omitempty"`
@@ -72,59 +78,57 @@ func (a *api) getAddressWarning() string {
 // provideList reads a list of any length while it writes lines of progress. The
 // method PUT then withdraws every other id, unless the list has an invalid line.
 func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
-	controller := http.NewResponseController(w)
-	timeout, err := parseTimeout(r, announce.DefaultTimeout)
-	target, targetErr := a.getProvidedSet(r)
-	if err = cmp.Or(err, targetErr); err == nil {
-		err = errors.Join(controller.EnableFullDuplex(), controller.SetReadDeadline(time.Time{}))
+	timeout, timeoutErr := parseTimeout(r, announce.DefaultTimeout)
+	// A chunked body may come from a pipe, which also ends when its command fails.
+	isComplete, completeErr := parseBoolean(r, "is_complete", r.ContentLength >= 0)
+	target, err := a.getProvidedSet(r)
+	var list *listRequest
+	if err = cmp.Or(timeoutErr, completeErr, err); err == nil {
+		list, err = newListRequest(w, r)
 	}
 	if err != nil {
 		writeError(w, err)
 		return
 	}
-	w.Header().Set("Content-Type", ndjsonType)
-	w.Header().Set("Cache-Control", "no-store")
-	// An error leaves the body partly read. net/http cannot reuse such a connection in full duplex.
-	w.Header().Set("Connection", "close")
-	var writeTime time.Time
-	writeLine := func(line ProvideProgress) {
-		extendWriteDeadline(w)
-		// These fail only if the caller has disconnected, which cancels the request.
-		_, _, writeTime = json.NewEncoder(w).Encode(line), controller.Flush(), time.Now()
+	list.hasWriteTimeout.Store(true) // a replacement that blocks here would block the next
+	ids, withdrawnCount, isReplacement := iter.Seq2[cid.Cid, error](list.readIDs), 0, r.Method == http.MethodPut
+	if isReplacement && !list.isStarted() { // it may have to wait, and can report that only after the body
+		ids = list.readAhead(a.config.SpoolDirectory)
 	}
-	var badLines listErrors
-	withdrawnCount, isReplacement := 0, r.Method == http.MethodPut
 	multihashes := func(yield func([]byte, error) bool) {
-		for id, err := range badLines.readList(r.Body) {
+		for id, err := range ids {
 			if !yield(id.Hash(), err) {
 				return
 			}
 		}
-		if isReplacement && badLines.Invalid > 0 {
+		if isReplacement && list.badLines.Invalid > 0 {
 			yield(nil, errors.New(InvalidLinesMessage))
 		}
 	}
+	var writeTime time.Time
 	onProgress := func(progress announce.Progress) {
-		if progress.HasFailed { // an open pipe may never deliver the line that would end the read
-			_ = controller.SetReadDeadline(time.Now()) // fails only if the read has
-		} else if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
-			writeLine(newProvideProgress(progress))
+		if progress.HasFailed {
+			list.interruptRead()
+		} else if list.isStarted() && (time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount) {
+			list.writeLine(newProvideProgress(progress))
+			writeTime = time.Now()
 		}
 	}
 	var progress announce.Progress
 	if isReplacement {
-		// net/http sends this at the first read, but not after the progress of a replacement that waits.
-		if r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" {
-			w.WriteHeader(http.StatusContinue)
-		}
-		progress, withdrawnCount, err = target.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, a.provideOrder.noteWithdrawal)
+		options := &node.ReplaceOptions{MayBeCut: !isComplete, OnWithdraw: a.provideOrder.noteWithdrawal}
+		progress, withdrawnCount, err = target.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, options)
 	} else {
 		progress, err = target.ProvideStream(r.Context(), multihashes, timeout, onProgress)
 	}
+	list.stopReading()
 	line := newProvideProgress(progress)
 	line.Withdrawn, line.Warning = withdrawnCount, a.getAddressWarning()
-	if line.IsFinal, line.Invalid, line.LineErrors = true, badLines.Invalid, badLines.LineErrors; err != nil {
+	if line.IsFinal, line.Invalid, line.LineErrors = true, list.badLines.Invalid, list.badLines.LineErrors; err != nil {
 		line.Error = err.Error()
+	}
+	if short, isShort := errors.AsType[*node.ShortListError](err); isShort {
+		line.Unlisted, line.Error = short.UnlistedCount, line.Error+ShortListAdvice
 	}
 	for _, multihash := range progress.UnconfirmedSample {
 		line.UnconfirmedCIDs = append(line.UnconfirmedCIDs, cid.NewCidV1(cid.Raw, multihash).String())
@@ -134,41 +138,43 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 			line.Holders = append(line.Holders, HolderRange{Keyspace: keyspace.Version(version), Min: holders.Min, Max: holders.Max})
 		}
 	}
-	writeLine(line)
+	list.finish(line)
 }
 
 // ProvideList announces a list with one CID per line, allowing timeout for each
 // region. It returns the last line of the response, also after an error.
 func (c *Client) ProvideList(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (ProvideProgress, error) {
-	return c.sendList(ctx, http.MethodPost, provideListPath, list, timeout, onProgress)
+	return c.sendList(ctx, http.MethodPost, c.selectPath(provideListPath, groupPath, formatTimeout(timeout)), list, onProgress)
 }
 
 // ReplaceProvided is ProvideList, after which the peer withdraws every other id.
 func (c *Client) ReplaceProvided(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (ProvideProgress, error) {
-	return c.sendList(ctx, http.MethodPut, providedPath, list, timeout, onProgress)
+	return c.sendList(ctx, http.MethodPut, c.formatReplacementPath(true, timeout), list, onProgress)
 }
 
-func (c *Client) sendList(ctx context.Context, method, path string, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (last ProvideProgress, err error) {
-	request, err := c.newRequest(ctx, c.selectPath(path, groupPath, formatTimeout(timeout)), nil)
-	if err != nil {
-		return last, err
+// ReplaceProvidedFromPipe is ReplaceProvided with node.ReplaceOptions.MayBeCut.
+func (c *Client) ReplaceProvidedFromPipe(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (ProvideProgress, error) {
+	// A peer that ignores unknown parameters would withdraw without a limit.
+	_, err := call[struct{}](ctx, c, statusPath+"?is_complete=false", nil)
+	if failure, isFailure := errors.AsType[*Error](err); !isFailure || failure.StatusCode != http.StatusBadRequest {
+		return ProvideProgress{}, cmp.Or(err, errors.New("the peer runs an earlier release, which cannot check a list from a pipe; restart it with this one, or use a file"))
 	}
-	request.Method, request.Body = method, io.NopCloser(list)
-	request.Header.Set("Content-Type", "text/plain; charset=utf-8")
-	response, err := c.send(request)
-	if err != nil {
-		return last, err
+	return c.sendList(ctx, http.MethodPut, c.formatReplacementPath(false, timeout), list, onProgress)
+}
+
+func (c *Client) formatReplacementPath(isComplete bool, timeout time.Duration) string {
+	return c.selectPath(providedPath, groupPath, fmt.Sprintf("?is_complete=%t%s", isComplete, strings.Replace(formatTimeout(timeout), "?", "&", 1)))
+}
+
+func (p ProvideProgress) getEnd() streamEnd { return streamEnd{IsFinal: p.IsFinal, Error: p.Error} }
+
+func (c *Client) sendList(ctx context.Context, method, path string, list io.Reader, onProgress func(ProvideProgress)) (ProvideProgress, error) {
+	last, err := callStream(ctx, c, method, path, list, func(line ProvideProgress) error {
+		onProgress(line)
+		return nil
+	})
+	if last.IsFinal {
+		onProgress(last)
 	}
-	defer response.Body.Close()
-	for decoder := json.NewDecoder(response.Body); !last.IsFinal; onProgress(last) {
-		var line ProvideProgress
-		if err := decoder.Decode(&line); err != nil {
-			return last, fmt.Errorf("read the response of the API at %s: %w", c.baseURL, err)
-		}
-		last = line
-	}
-	if last.Error != "" {
-		return last, &Error{StatusCode: http.StatusServiceUnavailable, Message: last.Error}
-	}
-	return last, nil
+	return last, err
 }

@@ -127,11 +127,7 @@ func (a *api) selectWithdrawal(r *http.Request, target providedSet) (func(contex
 }
 
 func (a *api) withdraw(r *http.Request) (any, error) {
-	target, err := a.getProvidedSet(r)
-	if err != nil {
-		return nil, err
-	}
-	withdraw, err := a.selectWithdrawal(r, target)
+	withdraw, err := a.selectWithdrawal(r, a.peer)
 	if err != nil {
 		return nil, err
 	}

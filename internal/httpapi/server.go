@@ -56,7 +56,7 @@ type Peer interface {
 	StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error)
 	ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
-	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
+	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), options *node.ReplaceOptions) (announce.Progress, int, error)
 	GetGroup(name string) (node.Group, error)
 	ListGroups(ctx context.Context) iter.Seq2[[]store.GroupSize, error]
 	WriteBackup(ctx context.Context, output io.Writer) (int, error)
@@ -100,6 +100,8 @@ type Config struct {
 	Upstreams *upstream.Routers
 	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.
 	ProvideCallState store.State
+	// SpoolDirectory gets the temporary files of long lists. If it is empty, the system's does.
+	SpoolDirectory string
 	// Public and Admin map more http.ServeMux patterns to their handlers. Every
 	// caller may use the public ones, which must not change the process.
 	Public, Admin map[string]http.Handler

@@ -66,7 +66,7 @@ func (a *api) verify(w http.ResponseWriter, r *http.Request) {
 	options, err := parseVerifyOptions(r)
 	var lines *lineWriter
 	if err == nil {
-		lines, err = newLineWriter(w)
+		lines, err = newLineWriter(w, false)
 	}
 	if err != nil {
 		writeError(w, err)

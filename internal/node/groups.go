@@ -1,10 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -59,11 +61,6 @@ func (g Group) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, 
 	return g.node.provideStream(ctx, g, multihashes, timeout, onProgress)
 }
 
-// ReplaceProvided is Node.ReplaceProvided. It counts only the ids that are in no other group.
-func (g Group) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error) {
-	return g.node.replaceProvided(ctx, g, multihashes, timeout, onProgress, onWithdraw)
-}
-
 // Withdraw takes multihashes out of the group. It withdraws and counts those that are in no other.
 func (g Group) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
 	return g.node.withdraw(ctx, g, (*announce.Provider).WithdrawWith, multihashes)
@@ -74,20 +71,38 @@ func (g Group) WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (with
 	return g.node.withdraw(ctx, g, (*announce.Provider).WithdrawAtExpiryWith, multihashes)
 }
 
-// WithdrawAll passes the whole group to withdraw, in parts. That is Withdraw or WithdrawAtExpiry, or calls one. keptCount
-// is the ids that other groups have. After an error or a crash, the group has the rest, and the call can be repeated.
-func (g Group) WithdrawAll(ctx context.Context, withdraw func(context.Context, [][]byte) (int, error)) (withdrawnCount, keptCount int, err error) {
-	for part, err := range g.ListProvided(ctx) {
+// WithdrawAll passes the whole group to withdraw, in parts, with the ids that earlier calls have yet to add. That is Withdraw or
+// WithdrawAtExpiry, or calls one. After an error or a crash, the group has the rest, and the call can be repeated.
+func (g Group) WithdrawAll(ctx context.Context, withdraw func(context.Context, [][]byte) (int, error)) (withdrawnCount int, err error) {
+	for part, err := range g.listMembers(ctx) {
 		count := 0
 		if err == nil {
 			count, err = withdraw(ctx, part)
 		}
 		if withdrawnCount += count; err != nil {
-			return withdrawnCount, keptCount, err
+			return withdrawnCount, err
 		}
-		keptCount += len(part) - count
 	}
-	return withdrawnCount, keptCount, nil
+	return withdrawnCount, nil
+}
+
+// CountKept returns how many distinct multihashes are provided, and how many of those no named group has.
+func (g Group) CountKept(ctx context.Context, multihashes [][]byte) (keptCount, ungroupedCount int, err error) {
+	distinct := slices.CompactFunc(slices.SortedFunc(slices.Values(multihashes), bytes.Compare), bytes.Equal)
+	var groupNames [][]string
+	err = g.node.readCatalog(ctx, func() (err error) {
+		groupNames, err = g.node.catalog.GetGroupNames(distinct)
+		return err
+	})
+	for _, names := range groupNames {
+		if len(names) > 0 {
+			keptCount++
+		}
+		if slices.Equal(names, []string{""}) {
+			ungroupedCount++
+		}
+	}
+	return keptCount, ungroupedCount, err
 }
 
 // ListProvided yields a named group in parts, in no meaningful order. An error ends it.

@@ -62,9 +62,9 @@ func (s *inputBuffers) visitAll(group Group, visit func(multihashes [][]byte)) {
 	}
 }
 
-// listAll omits the buffers of named groups.
-func (s *inputBuffers) listAll() (all [][]byte) {
-	s.visitAll(Group{}, func(multihashes [][]byte) { all = append(all, omitDiscarded(multihashes)...) })
+// listBuffered returns the multihashes in the buffers of group.
+func (s *inputBuffers) listBuffered(group Group) (all [][]byte) {
+	s.visitAll(group, func(multihashes [][]byte) { all = append(all, omitDiscarded(multihashes)...) })
 	return all
 }
 

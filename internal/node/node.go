@@ -61,9 +61,8 @@ type Node struct {
 	reportedAddresses reportedAddresses
 	addressWatcher    addressWatcher
 	// sourceIP belongs to Start, and then to the address watcher.
-	sourceIP sourceIP
-	// replacement has an element while a ReplaceProvided runs.
-	replacement chan struct{}
+	sourceIP     sourceIP
+	replacements replacementLocks
 	// additions is read-locked while a stream writes to the catalog.
 	additions sync.RWMutex
 	inputs    inputBuffers
@@ -74,7 +73,7 @@ type Node struct {
 // Start opens the data directory and the socket, and begins to join the network.
 // It does not wait until the node is ready.
 func Start(c Config) (*Node, error) {
-	n := &Node{process: process{hooks: c.Hooks}, replacement: make(chan struct{}, 1)}
+	n := &Node{process: process{hooks: c.Hooks}}
 	if err := n.start(c); err != nil {
 		return nil, n.abortStart(err, c.Conn, c.OutboundConn)
 	}

@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"sync"
+
+	"github.com/ipfs/go-cid"
+)
+
+// maxSpoolMemory is the bytes of unread ids, about 100,000, from which an idSpool uses a file.
+const maxSpoolMemory = 4 << 20
+
+// idSpool is a FIFO queue of any number of CIDs, for one producer that never waits and one consumer.
+type idSpool struct {
+	// directory gets the file, which has no name.
+	directory string
+
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// The unread ids are those of file from readOffset to writeOffset, and then those of tail.
+	file                    *os.File
+	readOffset, writeOffset int64
+	tail                    []byte
+	// endErr is nil until the producer has ended, and io.EOF if it had no error.
+	endErr error
+}
+
+func newIDSpool(directory string) *idSpool {
+	s := &idSpool{directory: directory}
+	s.changed = sync.NewCond(&s.mutex)
+	return s
+}
+
+// addIDs is the producer. It ends at the first error of ids or of the file.
+func (s *idSpool) addIDs(ids iter.Seq2[cid.Cid, error]) {
+	endErr := io.EOF
+	for id, err := range ids {
+		if err == nil {
+			err = s.addID(id)
+		}
+		if err != nil {
+			endErr = err
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endErr = endErr
+	s.changed.Signal()
+}
+
+func (s *idSpool) addID(id cid.Cid) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.changed.Signal()
+	if s.tail = append(s.tail, id.KeyString()...); len(s.tail) < maxSpoolMemory {
+		return nil
+	}
+	if err := s.writeTail(); err != nil {
+		return fmt.Errorf("buffer the list: %w", err)
+	}
+	return nil
+}
+
+func (s *idSpool) writeTail() (err error) {
+	if s.file == nil {
+		if s.file, err = createUnnamedFile(s.directory); err != nil {
+			return err
+		}
+	}
+	if s.readOffset == s.writeOffset {
+		s.readOffset, s.writeOffset = 0, 0
+	}
+	if _, err := s.file.WriteAt(s.tail, s.writeOffset); err != nil {
+		return err
+	}
+	s.writeOffset, s.tail = s.writeOffset+int64(len(s.tail)), nil
+	return nil
+}
+
+// Read returns the binary CIDs. It waits for the producer.
+func (s *idSpool) Read(data []byte) (count int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.readOffset == s.writeOffset && len(s.tail) == 0 {
+		if s.endErr != nil {
+			return 0, s.endErr
+		}
+		s.changed.Wait()
+	}
+	if s.readOffset == s.writeOffset {
+		count = copy(data, s.tail)
+		s.tail = s.tail[count:]
+		return count, nil
+	}
+	count, err = s.file.ReadAt(data[:min(int64(len(data)), s.writeOffset-s.readOffset)], s.readOffset)
+	s.readOffset += int64(count)
+	return count, err
+}
+
+// readIDs is the consumer. It yields the producer's error last.
+func (s *idSpool) readIDs(yield func(cid.Cid, error) bool) {
+	for input := bufio.NewReaderSize(s, 32<<10); ; {
+		id := cid.Undef
+		_, err := input.Peek(1)
+		if err == io.EOF { //nolint:errorlint // an error of the list may wrap it
+			return
+		}
+		if err == nil {
+			_, id, err = cid.CidFromReader(input)
+		}
+		if !yield(id, err) || err != nil {
+			return
+		}
+	}
+}
+
+// closeFile must follow the ends of the producer and the consumer.
+func (s *idSpool) closeFile() {
+	if s.file != nil {
+		_ = s.file.Close() // nothing reads it again
+	}
+}
