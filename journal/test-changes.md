@@ -901,3 +901,13 @@ The verdicts are those of a model that did not write the changes.
 ## A full filter is no source
 
 `TestSuccessorsInheritTheMarkOfAFullFilter` became `TestFullFiltersGiveSuccessorsNoCoverage` ([bug 353](bug-353-full-filter-spreads.md)). Its wait for the successors' coverage cannot end any more, so it watches for a wrong `NOT_FOUND` for that minute too. `test/mutation` shows that it fails without the rule.
+
+## Caching of routing responses
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestStreamThatWouldOutliveARecordIsIncomplete` | It asserted the abort of [bug 346](bug-346-caches-serve-expired-records.md). `TestNDJSONIsCacheableOnlyIfItsHeadersFollowAllRecords` replaces it. | Not reviewed. |
+| `TestGatewayMergesItsSources`, `TestGatewayForwardsTheNewestValidIPNSRecord` | They expect shorter lifetimes: 0 with an unverified record, and a quarter of an IPNS record's validity. | Not reviewed. |
+| `TestRoutingMapsEveryOutcome`, `TestListThatIsCutShortIsMarkedPartial`, `TestStreamWhoseNewerAddressesFailTheFilterIsPartial` | They run on a simulated clock, which decides whether NDJSON becomes a stream. | Not reviewed. |
+| `TestPartialListIsMarkedAndNotCached` | NDJSON that is sent whole has the mark as a header. | Not reviewed. |
+| `TestNginxCachesTheRepliesToBoxoAndHelia` | It repeats its requests until two are hits, since a slow lookup is not cached. | Not reviewed. |

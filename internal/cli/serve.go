@@ -119,19 +119,27 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var connector *kubo.Connector
 	if kuboURL != nil {
-		connector := kubo.NewConnector(n, kuboURL, d.logger)
-		connectorContext, stopConnector := context.WithCancel(ctx)
-		defer stopConnector()
-		go connector.Run(connectorContext)
+		connector = kubo.NewConnector(n, kuboURL, d.logger)
 		d.api.GetWarning = connector.GetWarning
 	}
 	if len(upstreamURLs) > 0 {
 		d.api.Upstreams = upstream.NewRouters(upstreamURLs, time.Duration(d.settings.UpstreamTimeout), n.Registry())
+		defer d.api.Upstreams.Close()
 	}
 	d.api.SpoolDirectory = d.path
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
-	return d.serve(ctx, n, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewPeerServer(n, api) }, func() {
+	connectorContext, stopConnector := context.WithCancel(ctx)
+	defer stopConnector()
+	newServer := func(api httpapi.Config) *httpapi.HTTPServer {
+		server := httpapi.NewPeerServer(n, api)
+		if connector != nil {
+			go connector.Run(connectorContext, server)
+		}
+		return server
+	}
+	return d.serve(ctx, n, newServer, func() {
 		if err := n.Leave(context.WithoutCancel(ctx), time.Duration(d.settings.HandoffTimeout)); err != nil {
 			d.logger.Warn("stopping without a complete handoff", "error", err)
 		}

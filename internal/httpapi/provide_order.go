@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"hash/maphash"
 	"net/http"
@@ -104,6 +105,28 @@ func (o *provideOrder) noteWithdrawal(multihashes [][]byte) {
 	}
 	for _, multihash := range multihashes {
 		o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)] = o.newestTimestamp
+	}
+}
+
+// WithdrawProvided withdraws multihashes, so that no replay of an earlier provide call restores them.
+func (s *HTTPServer) WithdrawProvided(ctx context.Context, multihashes [][]byte) (int, error) {
+	return s.api.provideOrder.wrapWithdrawal(s.api.peer.Withdraw)(ctx, multihashes)
+}
+
+// GetProvideCallTimestamp returns the Timestamp of the last provide call that has set the addresses, or 0.
+func (s *HTTPServer) GetProvideCallTimestamp() int64 {
+	s.api.provideOrder.mutex.Lock()
+	defer s.api.provideOrder.mutex.Unlock()
+	return s.api.provideOrder.appliedTimestamp
+}
+
+// wrapWithdrawal returns withdraw with the calls of noteWithdrawal that it needs.
+func (o *provideOrder) wrapWithdrawal(withdraw func(context.Context, [][]byte) (int, error)) func(context.Context, [][]byte) (int, error) {
+	return func(ctx context.Context, multihashes [][]byte) (int, error) {
+		o.noteWithdrawal(multihashes)
+		// A call that is first admitted during the withdrawal may precede it in the catalog.
+		defer o.noteWithdrawal(multihashes)
+		return withdraw(ctx, multihashes)
 	}
 }
 

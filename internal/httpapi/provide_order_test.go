@@ -188,3 +188,13 @@ func FuzzProvideCallState(f *testing.F) {
 		}
 	})
 }
+
+func TestReplayedProvideCallDoesNotUndoAWithdrawalOfTheConnector(t *testing.T) {
+	peer, call := &storingPeer{}, newProvideCallWithPort(time.Minute, 1)
+	server := NewPeerServer(peer, peer.newConfig(config.RoleClient))
+	firstStatus := putProvideCall(server.Handler, call).Code
+	_, err := server.WithdrawProvided(t.Context(), parseValidKeys([]string{testCID}))
+	if status := putProvideCall(server.Handler, call).Code; err != nil || firstStatus != http.StatusOK || status != http.StatusForbidden {
+		t.Errorf("the call got %d, the withdrawal %v, and the replay %d, expected 403", firstStatus, err, status)
+	}
+}

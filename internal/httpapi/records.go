@@ -118,12 +118,7 @@ func (a *api) selectWithdrawal(r *http.Request, target providedSet) (func(contex
 	if isAtExpiry {
 		withdraw = target.WithdrawAtExpiry
 	}
-	return func(ctx context.Context, multihashes [][]byte) (int, error) {
-		a.provideOrder.noteWithdrawal(multihashes)
-		// A call that is first admitted during the withdrawal may precede it in the catalog.
-		defer a.provideOrder.noteWithdrawal(multihashes)
-		return withdraw(ctx, multihashes)
-	}, nil
+	return a.provideOrder.wrapWithdrawal(withdraw), nil
 }
 
 func (a *api) withdraw(r *http.Request) (any, error) {

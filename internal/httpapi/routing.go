@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/upstream"
 )
 
 const (
@@ -66,23 +67,23 @@ func (a *api) newRoutingHandler() http.Handler {
 
 func parseContentTarget(r *http.Request) (recordTarget, error) {
 	id, err := contentid.Parse(r.PathValue("cid"))
-	return recordTarget{kind: providersKind, text: id.String(), key: id.Hash()}, err
+	return recordTarget{kind: upstream.ProvidersKind, id: id}, err
 }
 
 func parsePeerTarget(r *http.Request) (recordTarget, error) {
 	key, err := parsePeerKey(r.PathValue("id"))
-	return recordTarget{kind: peersKind, text: cid.NewCidV1(cid.Libp2pKey, key).String(), key: key}, err
+	return recordTarget{kind: upstream.PeersKind, id: cid.NewCidV1(cid.Libp2pKey, key)}, err
 }
 
 // findProviders passes the providers of a multihash to response.
 func (a *api) findProviders(ctx context.Context, key []byte, options lookup.Options, response *recordResponse) error {
 	options.Limit = jsonLimit
-	if response.isStream || response.filter.hasAddressFilter {
+	if response.isNDJSON || response.filter.hasAddressFilter {
 		options.Limit = searchLimit
 	}
 	// A stream repeats a provider at its end if a later reply had newer addresses.
 	streamed := map[identity.PeerID][][]byte{}
-	if response.isStream {
+	if response.canStream {
 		options.OnProvider = func(provider lookup.Provider) {
 			streamed[provider.ID] = provider.Addresses
 			response.add(provider)

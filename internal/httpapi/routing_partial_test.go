@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -44,11 +45,14 @@ func TestListThatIsCutShortIsMarkedPartial(t *testing.T) {
 	if _ = filtered.Body.Close(); filtered.Header.Get(partialHeader) != "true" {
 		t.Errorf("a filtered list of %d providers has the headers %v, expected %s", len(providers), filtered.Header, partialHeader)
 	}
-	peer.err = context.Canceled
-	stream := getWithAccept(peer.newHandler(), providersPath, ndjsonType)
-	if _ = stream.Body.Close(); stream.StatusCode != http.StatusOK || stream.Trailer.Get(partialHeader) != "true" {
-		t.Errorf("a stream whose lookup failed has status %d and the trailers %v, expected 200 and %s", stream.StatusCode, stream.Trailer, partialHeader)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		peer := newSlowFinder(time.Second, providers[:1])
+		peer.err = context.Canceled
+		stream := getWithAccept(peer.newHandler(), providersPath, ndjsonType)
+		if _ = stream.Body.Close(); stream.StatusCode != http.StatusOK || stream.Trailer.Get(partialHeader) != "true" {
+			t.Errorf("a stream whose lookup failed has status %d and the trailers %v, expected 200 and %s", stream.StatusCode, stream.Trailer, partialHeader)
+		}
+	})
 }
 
 func TestAcceptWeightsSelectTheFormat(t *testing.T) {

@@ -13,18 +13,26 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/ipfs/go-cid"
+
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/upstream"
 )
 
-// The cache lifetimes that Delegated Routing V1 suggests. A stream has the
-// short one, because its headers precede its later records and any failure.
+// The cache lifetimes that Delegated Routing V1 suggests, and that of NDJSON.
 const (
 	foundMaxAge    = 5 * time.Minute
 	notFoundMaxAge = upstream.ShortLifetime
-	streamMaxAge   = notFoundMaxAge
+	ndjsonMaxAge   = notFoundMaxAge
 )
+
+// maxCacheCount is how many caches in a row a response can pass without outliving its records.
+// nginx sends no Age, so the cache after it starts the max-age again.
+const maxCacheCount = 4
+
+// streamStartDelay is how long the first record waits for the end of its lookup. Only a response
+// that is whole before its headers can be cached, and a hot key's lookup ends within this time.
+const streamStartDelay = 10 * time.Millisecond
 
 // maxRecordsSize keeps a response below 1 MiB, at which boxo and Kubo end with an error.
 const maxRecordsSize = 1<<20 - 1<<10
@@ -40,45 +48,49 @@ type peerRecord struct {
 	Addrs  []string
 }
 
-// The kinds of lists, as paths name them.
-const (
-	providersKind = "providers"
-	peersKind     = "peers"
-)
-
 // recordTarget is the CID or the peer id of a request.
 type recordTarget struct {
-	kind, text string
-	key        []byte
+	kind string
+	id   cid.Cid
 }
 
-// recordResponse filters records, and writes them as JSON or as an NDJSON stream.
+// recordResponse filters records, and writes them as JSON or NDJSON. NDJSON becomes a stream if its sources are slow.
 type recordResponse struct {
 	writer http.ResponseWriter
 	filter recordFilter
+	// canStream is false for HTTP/1.0, which has no trailers, and cannot show that a response was cut.
+	isNDJSON, canStream bool
 	// hasRecord is closed once a record has passed the filter. It is nil without upstream routers.
 	hasRecord chan struct{}
 
-	// mutex guards the writer and the following fields, until the upstream routers have ended.
+	// mutex guards the writer and the following fields.
 	mutex sync.Mutex
-	// isStarted is set once a stream has sent its status and first record.
-	isStream, isStarted bool
-	// streamedIDs has the providers of a stream's lines.
-	streamedIDs []identity.PeerID
-	// recordsSize is the length of the encoded records, with one separator each.
-	recordsSize, unverifiedSize int
-	// records is those of a JSON response, and deferred the unverified ones that follow them.
-	records  []json.RawMessage
-	deferred []upstream.Record
-	// facts is nil without upstream routers.
-	facts  map[recordFact]bool
-	maxAge time.Duration
-	// streamLifetime is the max-age that a stream has sent, and firstExpiry the earliest of its verified records.
-	streamLifetime time.Duration
-	firstExpiry    time.Time
+	// pending is the signed records that have passed the filter, and are not encoded yet.
+	pending []lookup.Provider
+	// signedAddresses has the addresses of each provider's latest encoded record, by the multihash of its id.
+	signedAddresses map[string][][]byte
+	unverified      unverifiedRecords
+	// records is encoded, and not sent yet.
+	records []json.RawMessage
+	// recordsSize is the length of all encoded records, with one separator each.
+	recordsSize int
+	// startTimer starts the stream, and isStarted is set once that has sent its status and first record.
+	startTimer            *time.Timer
+	isStarted, isFinished bool
+	maxAge                time.Duration
 	// isPartial is as partialHeader, and hasNoQuorum means that a repeated lookup may find more.
 	isPartial, hasNoQuorum bool
 	upstreamErr            error
+}
+
+func newRecordResponse(w http.ResponseWriter, r *http.Request) *recordResponse {
+	response := &recordResponse{
+		writer: w, filter: parseFilter(r.URL.Query()), isNDJSON: acceptsNDJSON(r), signedAddresses: map[string][][]byte{}, records: []json.RawMessage{}, maxAge: foundMaxAge,
+	}
+	if response.isNDJSON {
+		response.canStream, response.maxAge = r.ProtoAtLeast(1, 1), ndjsonMaxAge
+	}
+	return response
 }
 
 // newRecordHandler responds with the records that find adds, and those of the upstream routers.
@@ -86,12 +98,7 @@ type recordResponse struct {
 func (a *api) newRecordHandler(listName string, parse func(*http.Request) (recordTarget, error), find func(context.Context, []byte, lookup.Options, *recordResponse) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Vary", "Accept")
-		response := &recordResponse{
-			writer: w, filter: parseFilter(r.URL.Query()), isStream: acceptsNDJSON(r), records: []json.RawMessage{}, maxAge: foundMaxAge,
-		}
-		if a.config.Upstreams != nil {
-			response.hasRecord, response.facts = make(chan struct{}), map[recordFact]bool{}
-		}
+		response := newRecordResponse(w, r)
 		target, targetErr := parse(r)
 		timeout, err := parseTimeout(r, lookup.DefaultTimeout)
 		var finishUpstreamCall func()
@@ -99,33 +106,29 @@ func (a *api) newRecordHandler(listName string, parse func(*http.Request) (recor
 			finishUpstreamCall, err = a.startUpstreamCall(r, target, timeout, response)
 		}
 		if err == nil {
-			err = find(r.Context(), target.key, lookup.Options{Timeout: timeout}, response)
+			err = find(r.Context(), target.id.Hash(), lookup.Options{Timeout: timeout}, response)
 			finishUpstreamCall()
 		}
 		response.finish(listName, err)
 	})
 }
 
-// add sends provider at once if the response is a stream.
+// add takes a signed record, whose addresses may be newer than those of an earlier one of its provider.
 func (response *recordResponse) add(provider lookup.Provider) {
 	response.mutex.Lock()
 	defer response.mutex.Unlock()
 	id := provider.ID
 	provider, isIncluded := response.filter.apply(provider, nil)
 	if !isIncluded {
-		if slices.Contains(response.streamedIDs, id) { // its line has former addresses
+		response.pending = slices.DeleteFunc(response.pending, func(earlier lookup.Provider) bool { return earlier.ID == id })
+		if _, isSent := response.signedAddresses[string(id.Multihash())]; isSent { // its line has former addresses
 			response.markPartial()
 		}
 		return
 	}
-	provider = response.filter.removeNonPortableAddresses(provider)
-	if response.noteRecord(); response.facts != nil {
-		response.rememberFacts(id.Multihash(), provider.Addresses, nil)
-	}
-	encoded, _ := json.Marshal(peerRecord{Schema: "peer", ID: id.String(), Addrs: formatAddresses(provider)}) // strings always encode
-	if response.writeRecord(encoded, provider.Expiry) && response.isStream {
-		response.streamedIDs = append(response.streamedIDs, id)
-	}
+	response.pending = append(response.pending, response.filter.removeNonPortableAddresses(provider))
+	response.noteRecord()
+	response.scheduleFlush()
 }
 
 func (response *recordResponse) noteRecord() {
@@ -138,42 +141,81 @@ func (response *recordResponse) noteRecord() {
 	}
 }
 
+// scheduleFlush sends new records at once if the stream has started, and otherwise after streamStartDelay.
+func (response *recordResponse) scheduleFlush() {
+	switch {
+	case response.isFinished || !response.canStream:
+	case response.isStarted:
+		response.flushStream()
+	case response.startTimer == nil:
+		response.startTimer = time.AfterFunc(streamStartDelay, func() {
+			response.mutex.Lock()
+			defer response.mutex.Unlock()
+			if response.startTimer = nil; !response.isFinished {
+				response.flushStream()
+			}
+		})
+	}
+}
+
+// flushStream starts the stream with its first record. No cache may keep it, because its later records are unknown.
+func (response *recordResponse) flushStream() {
+	w := response.writer
+	if response.encodePending(); len(response.records) == 0 {
+		return
+	}
+	if !response.isStarted {
+		response.isStarted = true
+		setCacheHeaders(w, 0)
+		w.Header().Set("Content-Type", ndjsonType)
+		if !response.isPartial {
+			w.Header().Set("Trailer", partialHeader)
+		}
+	}
+	extendWriteDeadline(w)
+	// A failed write cancels the context of the request, and so the lookup.
+	_, _ = w.Write(joinLines(response.records))
+	_ = http.NewResponseController(w).Flush()
+	response.records = response.records[:0]
+}
+
+func joinLines(records []json.RawMessage) (lines []byte) {
+	for _, encoded := range records {
+		lines = append(append(lines, encoded...), '\n')
+	}
+	return lines
+}
+
+// encodePending runs just before a write, so that it sees which records have expired while they waited.
+func (response *recordResponse) encodePending() {
+	for _, provider := range response.pending {
+		key := provider.ID.Multihash()
+		response.unverified.rememberFacts(key, provider.Addresses, nil)
+		lifetime := time.Until(provider.Expiry)
+		if response.limitMaxAge(lifetime / maxCacheCount); lifetime <= 0 {
+			response.markPartial() // its provider may have renewed it since the lookup
+			continue
+		}
+		encoded, _ := json.Marshal(peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(provider)}) // strings always encode
+		if response.appendRecord(encoded) {
+			response.signedAddresses[string(key)] = provider.Addresses
+		}
+	}
+	response.pending = nil
+	response.encodeUnverified()
+}
+
 func (response *recordResponse) limitMaxAge(lifetime time.Duration) {
 	response.maxAge = min(response.maxAge, lifetime)
 }
 
-// writeRecord returns false if the response is full. expiry is zero for an unverified record.
-func (response *recordResponse) writeRecord(encoded []byte, expiry time.Time) (isWritten bool) {
-	if len(response.records) == jsonLimit || response.recordsSize+len(encoded) >= maxRecordsSize {
+// appendRecord returns false if the response is full.
+func (response *recordResponse) appendRecord(encoded []byte) bool {
+	if !response.isNDJSON && len(response.records) == jsonLimit || response.recordsSize+len(encoded) >= maxRecordsSize {
 		response.markPartial()
 		return false
 	}
-	w, lifetime := response.writer, foundMaxAge
-	if !expiry.IsZero() {
-		lifetime = time.Until(expiry)
-	}
-	if response.recordsSize += len(encoded) + 1; !response.isStream {
-		response.records = append(response.records, encoded)
-		response.limitMaxAge(lifetime)
-		return true
-	}
-	if !response.isStarted {
-		response.isStarted = true
-		// Where records are short-lived, the later ones probably are too.
-		response.streamLifetime = min(streamMaxAge, lifetime/16).Truncate(time.Second)
-		setCacheHeaders(w, response.streamLifetime)
-		w.Header().Set("Content-Type", ndjsonType)
-		if w.Header().Get(partialHeader) == "" {
-			w.Header().Set("Trailer", partialHeader)
-		}
-	}
-	if !expiry.IsZero() && (response.firstExpiry.IsZero() || expiry.Before(response.firstExpiry)) {
-		response.firstExpiry = expiry
-	}
-	extendWriteDeadline(w)
-	// A failed write cancels the context of the request, and so the lookup.
-	_, _ = w.Write(append(encoded, '\n'))
-	_ = http.NewResponseController(w).Flush()
+	response.records, response.recordsSize = append(response.records, encoded), response.recordsSize+len(encoded)+1
 	return true
 }
 
@@ -192,16 +234,22 @@ func (response *recordResponse) markPartial() {
 	response.writer.Header().Set(partialHeader, "true")
 }
 
-// finish sends whatever add has not. Until then the status is undecided. err is that of Wayfern's lookup.
+// finish sends whatever a stream has not. Without a stream, the status is undecided until then. err is that of Wayfern's lookup.
 func (response *recordResponse) finish(listName string, err error) {
+	response.mutex.Lock()
+	defer response.mutex.Unlock()
 	w := response.writer
-	for _, record := range response.deferred {
-		response.writeUnverified(record)
+	if response.isFinished = true; response.startTimer != nil {
+		response.startTimer.Stop()
 	}
 	if response.isStarted {
-		response.finishStream(err)
+		response.flushStream()
+		if extendWriteDeadline(w); err != nil {
+			response.markPartial()
+		}
 		return
 	}
+	response.encodePending()
 	isEmpty := len(response.records) == 0
 	if err != nil && !isEmpty {
 		response.markPartial()
@@ -218,27 +266,23 @@ func (response *recordResponse) finish(listName string, err error) {
 		writeError(w, err)
 	case isEmpty && response.upstreamErr != nil:
 		writeError(w, convertUpstreamError(response.upstreamErr))
-	case isEmpty && response.isPartial && (response.filter.allowsProtocols(nil) || response.unverifiedSize > 0):
+	case isEmpty && response.isPartial && (response.filter.allowsProtocols(nil) || response.unverified.size > 0):
 		writeError(w, newError(http.StatusServiceUnavailable, "unavailable: no record matches among those found, but the lookup ended at its limit or before a quorum of servers had answered"))
-	case response.isStream:
-		extendWriteDeadline(w)
-		setCacheHeaders(w, response.maxAge)
-		w.Header().Set("Content-Type", ndjsonType)
+	case response.isNDJSON:
+		writeCacheable(w, ndjsonType, joinLines(response.records), response.maxAge)
 	default:
-		setCacheHeaders(w, response.maxAge)
-		writeJSON(w, http.StatusOK, map[string][]json.RawMessage{listName: response.records})
+		body, _ := json.Marshal(map[string][]json.RawMessage{listName: response.records}) // the records are valid JSON
+		writeCacheable(w, jsonType, append(body, '\n'), response.maxAge)
 	}
 }
 
-// finishStream leaves a stream incomplete if a cache could otherwise serve a record after its expiry.
-// The caller has all its records by then, and no cache keeps an incomplete response.
-func (response *recordResponse) finishStream(err error) {
-	if extendWriteDeadline(response.writer); err != nil {
-		response.markPartial()
-	}
-	if response.streamLifetime > 0 && !response.firstExpiry.IsZero() && time.Until(response.firstExpiry) < response.streamLifetime {
-		panic(http.ErrAbortHandler)
-	}
+// writeCacheable sends the length of body, without which a proxy that speaks HTTP/1.0 would cache a response that was cut.
+func writeCacheable(w http.ResponseWriter, contentType string, body []byte, maxAge time.Duration) {
+	setCacheHeaders(w, maxAge)
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	extendWriteDeadline(w)
+	_, _ = w.Write(body) // fails only if the caller has disconnected
 }
 
 // setCacheHeaders forbids stale responses, which could outlive a record or hide

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -18,7 +19,10 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
-func TestRoutingMapsEveryOutcome(t *testing.T) {
+func TestRoutingMapsEveryOutcome(t *testing.T) { synctest.Test(t, checkEveryOutcome) }
+
+// checkEveryOutcome needs a clock on which no lookup takes streamStartDelay.
+func checkEveryOutcome(t *testing.T) {
 	provider := newProvider(time.Hour, "/ip4/127.0.0.1/tcp/4001")
 	record := fmt.Sprintf(`{"Schema":"peer","ID":"%s","Addrs":["/ip4/127.0.0.1/tcp/4001"]}`, provider.ID)
 	const streamAccept = "application/x-ndjson, application/json"
@@ -88,11 +92,11 @@ func TestPartialListIsMarkedAndNotCached(t *testing.T) {
 			return response.Header, response.Trailer, body
 		}
 		header, _, _ := get(providersPath, jsonType)
-		_, trailer, _ := get(providersPath, ndjsonType)
+		streamHeader, trailer, _ := get(providersPath, ndjsonType)
 		_, _, body := get(findPath+testCID, jsonType)
 		for name, isMarked := range map[string]bool{
 			"header": header.Get(partialHeader) == "true", "cache lifetime": strings.Contains(header.Get("Cache-Control"), "max-age=0,"),
-			"trailer": trailer.Get(partialHeader) == "true", "field": strings.Contains(string(body), `"partial":true`),
+			"NDJSON header or trailer": streamHeader.Get(partialHeader)+trailer.Get(partialHeader) == "true", "field": strings.Contains(string(body), `"partial":true`),
 		} {
 			if isMarked != isPartial {
 				t.Errorf("the %s says partial=%t, expected %t", name, isMarked, isPartial)

@@ -21,27 +21,50 @@ import (
 // recordFields is the fields of a record that the gateway sets, in lower case, since Go's decoders ignore case.
 var recordFields = []string{"schema", "id", "addrs", "protocol", "protocols", "unverified"}
 
-// startUpstreamCall asks the upstream routers, if there are any, for target. finish must follow.
+// maxUnverifiedDelay is how long a stream's unverified providers wait for Wayfern's lookup, so that the routers still help during an outage.
+const maxUnverifiedDelay = 2 * time.Second
+
+// unverifiedRecords is what the upstream routers add to a response.
+type unverifiedRecords struct {
+	// pending has passed the filter, and is encoded once isReleased is set. Clients
+	// stop after their first few records, so the signed ones must come first.
+	pending    []upstream.Record
+	isReleased bool
+	// size is the length of the encoded ones.
+	size int
+	// facts covers the signed records too. It is nil without upstream routers.
+	facts map[recordFact]bool
+}
+
+// startUpstreamCall asks the upstream routers, if there are any, for target. finish must follow Wayfern's lookup.
 func (a *api) startUpstreamCall(r *http.Request, target recordTarget, timeout time.Duration, response *recordResponse) (finish func(), err error) {
 	if a.config.Upstreams == nil {
 		return func() {}, nil
 	}
+	response.hasRecord, response.unverified.facts = make(chan struct{}), map[recordFact]bool{}
 	if r.URL.Query().Get("timeout") == "" { // the routers have a timeout of their own
 		timeout = maxTimeout
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
-	call, err := a.config.Upstreams.FindRecords(ctx, r, target.kind, target.text, func(record upstream.Record) {
-		if target.kind != peersKind || bytes.Equal(record.PeerID, target.key) {
-			response.addUnverified(record)
-		}
+	call, err := a.config.Upstreams.FindRecords(ctx, r, target.kind, target.id, func(record upstream.Record) bool {
+		return (target.kind != upstream.PeersKind || bytes.Equal(record.PeerID, target.id.Hash())) && response.addUnverified(record)
 	})
 	if err != nil {
 		cancel()
 		return nil, convertUpstreamError(err)
 	}
+	releaseTimer := time.AfterFunc(maxUnverifiedDelay, func() {
+		if target.kind == upstream.ProvidersKind { // Kubo reads only the first record of a peer
+			response.releaseUnverified()
+		}
+	})
 	return func() {
 		defer cancel()
+		releaseTimer.Stop()
+		response.releaseUnverified()
 		summary := call.Wait(response.hasRecord)
+		response.mutex.Lock()
+		defer response.mutex.Unlock()
 		if response.limitMaxAge(summary.Lifetime); summary.Err != nil {
 			response.upstreamErr = summary.Err
 			response.markPartial()
@@ -49,27 +72,59 @@ func (a *api) startUpstreamCall(r *http.Request, target recordTarget, timeout ti
 	}, nil
 }
 
-// addUnverified sends record at once if the response is a stream. A JSON response has the verified records first.
-func (response *recordResponse) addUnverified(record upstream.Record) {
+// addUnverified reports whether record passes the filter.
+func (response *recordResponse) addUnverified(record upstream.Record) bool {
 	provider, isIncluded := response.filter.apply(lookup.Provider{Addresses: record.Addresses}, record.Protocols)
 	if !isIncluded {
-		return
+		return false
 	}
 	record.Addresses = response.filter.removeNonPortableAddresses(provider).Addresses
 	response.mutex.Lock()
 	defer response.mutex.Unlock()
-	if response.noteRecord(); response.isStream {
-		response.writeUnverified(record)
-	} else {
-		response.deferred = append(response.deferred, record)
+	response.unverified.pending = append(response.unverified.pending, record)
+	if response.noteRecord(); response.unverified.isReleased {
+		response.scheduleFlush()
+	}
+	return true
+}
+
+func (response *recordResponse) releaseUnverified() {
+	response.mutex.Lock()
+	defer response.mutex.Unlock()
+	if response.unverified.isReleased = true; len(response.unverified.pending) > 0 {
+		response.scheduleFlush()
 	}
 }
 
-// writeUnverified omits a record that adds no address or protocol to the earlier ones of its peer.
-func (response *recordResponse) writeUnverified(record upstream.Record) {
-	if !response.rememberFacts(record.PeerID, record.Addresses, record.Protocols) {
+// encodeUnverified omits a record that adds no address or protocol to the earlier ones of its peer.
+func (response *recordResponse) encodeUnverified() {
+	unverified := &response.unverified
+	if !unverified.isReleased {
 		return
 	}
+	for _, record := range unverified.pending {
+		if !unverified.rememberFacts(record.PeerID, record.Addresses, record.Protocols) {
+			continue
+		}
+		// The last record of a peer counts, so it must have the signed addresses too.
+		signed := response.signedAddresses[string(record.PeerID)]
+		record.Addresses = slices.Concat(signed, slices.DeleteFunc(record.Addresses, func(address []byte) bool {
+			return slices.ContainsFunc(signed, func(other []byte) bool { return bytes.Equal(address, other) })
+		}))
+		// Its expiry and its age are unknown. With any lifetime, caches in a loop would renew it from each other.
+		response.limitMaxAge(0)
+		encoded := encodeUnverifiedRecord(record)
+		// Half of the size is kept for the signed records that a stream has yet to get.
+		if unverified.size += len(encoded); unverified.size > maxRecordsSize/2 {
+			response.markPartial()
+		} else {
+			response.appendRecord(encoded)
+		}
+	}
+	unverified.pending = nil
+}
+
+func encodeUnverifiedRecord(record upstream.Record) []byte {
 	fields := map[string]any{}
 	for name, value := range record.Fields {
 		if !slices.ContainsFunc(recordFields, func(field string) bool { return strings.EqualFold(field, name) }) {
@@ -81,19 +136,17 @@ func (response *recordResponse) writeUnverified(record upstream.Record) {
 		fields["Protocols"] = record.Protocols
 	}
 	encoded, _ := json.Marshal(fields) // the raw values have been decoded before
-	// Half of the size is kept for the verified records that a stream has yet to get.
-	if response.unverifiedSize += len(encoded); response.unverifiedSize > maxRecordsSize/2 {
-		response.markPartial()
-		return
-	}
-	response.writeRecord(encoded, time.Time{})
+	return encoded
 }
 
 // rememberFacts reports whether the peer, an address or a protocol is new in the response.
-func (response *recordResponse) rememberFacts(peerID []byte, addresses [][]byte, protocols []string) (hasNewFact bool) {
+func (u *unverifiedRecords) rememberFacts(peerID []byte, addresses [][]byte, protocols []string) (hasNewFact bool) {
+	if u.facts == nil {
+		return false
+	}
 	remember := func(f recordFact) {
-		hasNewFact = hasNewFact || !response.facts[f]
-		response.facts[f] = true
+		hasNewFact = hasNewFact || !u.facts[f]
+		u.facts[f] = true
 	}
 	remember(recordFact{peerID: string(peerID)})
 	for _, address := range addresses {
@@ -120,18 +173,20 @@ func convertUpstreamError(err error) error {
 }
 
 func (a *api) getIPNS(w http.ResponseWriter, r *http.Request) {
-	record, lifetime, err := a.config.Upstreams.GetIPNS(r.Context(), r.Header, r.PathValue("name"))
+	result, err := a.config.Upstreams.GetIPNS(r.Context(), r.Header, r.PathValue("name"))
 	if err != nil {
 		writeError(w, convertUpstreamError(err))
 		return
 	}
-	if setCacheHeaders(w, lifetime); record == nil {
+	if result.Record == nil {
+		setCacheHeaders(w, result.Lifetime)
 		writeJSON(w, http.StatusNotFound, Error{Message: "no upstream router has a record for this name"})
 		return
 	}
-	w.Header().Set("Content-Type", upstream.IPNSType)
-	extendWriteDeadline(w)
-	_, _ = w.Write(record) // fails only if the caller has disconnected
+	if result.IsPartial {
+		w.Header().Set(partialHeader, "true")
+	}
+	writeCacheable(w, upstream.IPNSType, result.Record, min(result.Lifetime, time.Until(result.Expiry)/maxCacheCount))
 }
 
 func (a *api) putIPNS(w http.ResponseWriter, r *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -54,6 +55,7 @@ func newGateway(t *testing.T, mock *mockPeer, timeout time.Duration, routers ...
 	}
 	settings := mock.newConfig(config.RoleClient)
 	settings.Upstreams = upstream.NewRouters(baseURLs, timeout, prometheus.NewRegistry())
+	t.Cleanup(settings.Upstreams.Close)
 	return NewPeerServer(mock, settings).Handler
 }
 
@@ -106,14 +108,14 @@ func TestGatewayMergesItsSources(t *testing.T) {
 		records, maxAge  string
 		expectsIsPartial bool
 	}{
-		"no duplicates":       {found, []http.Handler{listing, listing}, "", 200, verified + "," + markedRecord, "90", false},
+		"no duplicates":       {found, []http.Handler{listing, listing}, "", 200, verified + "," + markedRecord, "0", false},
 		"all are empty":       {absent, []http.Handler{empty}, "", 200, "", "15", false},
 		"a router fails":      {found, []http.Handler{failing}, "", 200, verified, "15", true},
 		"a router hangs":      {found, []http.Handler{silentRouter}, "", 200, verified, "15", true},
 		"the lookup fails":    {newFinder(lookup.Unavailable), []http.Handler{listing}, onlyHTTP, 200, markedRecord, "0", true},
 		"nothing but failure": {newFinder(lookup.Unavailable), []http.Handler{empty}, "", 503, "", "", false},
 		"a refused version":   {newFinder(lookup.VersionRefused), []http.Handler{empty}, "", 426, "", "", false},
-		"a protocol filter":   {found, []http.Handler{listing}, onlyHTTP, 200, markedRecord, "90", false},
+		"a protocol filter":   {found, []http.Handler{listing}, onlyHTTP, 200, markedRecord, "0", false},
 		"an address filter":   {found, []http.Handler{listing}, "?filter-addrs=ip4", 200, verified, "90", false},
 		"a filtered failure":  {found, []http.Handler{failing}, onlyHTTP, 503, "", "", false},
 	} {
@@ -181,19 +183,23 @@ func TestUpstreamsLeaveAStreamRoomForVerifiedRecords(t *testing.T) {
 	}
 }
 
-func TestStreamThatWouldOutliveARecordIsIncomplete(t *testing.T) {
+func TestUnverifiedRecordFollowsTheSignedOneAndIsNotCached(t *testing.T) {
 	t.Parallel()
-	for lifetime, expectedErr := range map[time.Duration]error{time.Minute: nil, 10 * time.Second: io.ErrUnexpectedEOF} {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, startServer(t, newFinder(lookup.Found, newProvider(time.Hour), newProvider(lifetime)).newHandler()).baseURL+providersPath, nil)
-		request.Header.Set("Accept", ndjsonType)
-		response, err := httpClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		body, err := io.ReadAll(response.Body)
-		if _ = response.Body.Close(); err != expectedErr || strings.Count(string(body), "\n") != 2 { //nolint:errorlint // the error is not wrapped
-			t.Errorf("with a record for %v, the stream is %q with error %v, expected both records and %v", lifetime, body, err, expectedErr)
-		}
+	const signedAddress, oldAddress = "/ip4/127.0.0.2/tcp/1", "/ip4/127.0.0.3/tcp/1"
+	provider := newProvider(time.Hour, signedAddress)
+	hasAnswered := make(chan struct{}, 1)
+	gateway := newGateway(t, &mockPeer{find: func(context.Context, lookup.Options) lookup.Result {
+		<-hasAnswered
+		time.Sleep(5 * streamStartDelay)
+		return lookup.Result{Outcome: lookup.Found, Providers: []lookup.Provider{provider}}
+	}}, time.Minute, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		newRouter(200, ndjsonType, fmt.Sprintf(`{"Schema":"peer","ID":"%s","Addrs":["%s"]}`, provider.ID, oldAddress), "Cache-Control", "max-age=15").ServeHTTP(w, r)
+		hasAnswered <- struct{}{}
+	}))
+	response := requestList(gateway, routingPath+"peers/"+provider.ID.String(), ndjsonType)
+	expected := []string{`["` + signedAddress + `"]`, `["` + signedAddress + `","` + oldAddress + `"]`}
+	if !slices.EqualFunc(strings.Fields(response.Body.String()), expected, strings.Contains) || !strings.Contains(response.Header().Get("Cache-Control"), "max-age=0,") {
+		t.Errorf("got %v %s, expected lines with %s, and max-age=0", response.Header(), response.Body, expected)
 	}
 }
 
@@ -214,7 +220,11 @@ func TestGatewayForwardsTheNewestValidIPNSRecord(t *testing.T) {
 	hold := func(record string) http.Handler {
 		return newRouter(200, upstream.IPNSType, record, "Cache-Control", "max-age=3600")
 	}
-	older, newer, forged := sign(key, 1, time.Hour), sign(key, 2, 90*time.Second), sign(otherKey, 9, time.Hour)
+	older, newer, forged := sign(key, 1, time.Hour), sign(key, 2, 119*time.Second), sign(otherKey, 9, time.Hour)
+	slow := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2500 * time.Millisecond) // a list would not wait for it
+		hold(newer).ServeHTTP(w, r)
+	})
 	absent, failing, notServing := newRouter(200, "text/plain", "not found"), newRouter(500, "text/plain", ""), newRouter(501, "text/plain", "")
 	for name, test := range map[string]struct {
 		method, body   string
@@ -222,7 +232,8 @@ func TestGatewayForwardsTheNewestValidIPNSRecord(t *testing.T) {
 		status         int
 		record, maxAge string
 	}{
-		"newest":          {"GET", "", []http.Handler{hold(older), hold(newer), notServing}, 200, newer, "max-age=8"},
+		"newest":          {"GET", "", []http.Handler{hold(older), hold(newer), notServing}, 200, newer, "max-age=2"},
+		"newest is slow":  {"GET", "", []http.Handler{hold(older), slow}, 200, newer, "max-age="},
 		"forged":          {"GET", "", []http.Handler{hold(forged), hold(older)}, 200, older, "max-age=15,"},
 		"only forged":     {"GET", "", []http.Handler{hold(forged)}, 503, "", "no-store"},
 		"expired":         {"GET", "", []http.Handler{hold(sign(key, 1, -time.Hour)), absent, notServing}, 404, "", "max-age=15,"},

@@ -3,8 +3,8 @@
 package kubo
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -12,9 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,9 +29,6 @@ const (
 	maxPause    = time.Hour
 )
 
-// cidPattern matches what may be a CID in Kubo's error messages, which are logged.
-var cidPattern = regexp.MustCompile(`\b(Qm|b|k|z)[a-zA-Z0-9]{30,}`)
-
 // Peer is a server or a client, as *node.Node implements it.
 type Peer interface {
 	Endpoint() identity.Endpoint
@@ -41,7 +36,14 @@ type Peer interface {
 	ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
-	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
+}
+
+// ProvideCalls is the receiver of Kubo's provide calls, as *httpapi.HTTPServer implements it.
+type ProvideCalls interface {
+	// WithdrawProvided withdraws multihashes, so that no replay of an earlier call restores them.
+	WithdrawProvided(ctx context.Context, multihashes [][]byte) (int, error)
+	// GetProvideCallTimestamp changes with each call that reports addresses.
+	GetProvideCallTimestamp() int64
 }
 
 // Connector follows one Kubo node. It saves nothing, so any pass may be interrupted or repeated.
@@ -50,11 +52,16 @@ type Connector struct {
 	rpc     rpcClient
 	logger  *slog.Logger
 	warning atomic.Value
+	calls   ProvideCalls
+	// addresses is Kubo's, and callTimestamp that of the last provide call before they changed.
+	addresses     []multiaddr.Multiaddr
+	callTimestamp int64
 }
 
 // NewConnector returns a connector for the RPC API at baseURL, which may have a user and a password.
 func NewConnector(peer Peer, baseURL *url.URL, logger *slog.Logger) *Connector {
-	client := http.Client{Transport: &http.Transport{}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	transport := &http.Transport{HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}
+	client := http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &Connector{peer: peer, rpc: rpcClient{baseURL: baseURL, client: client}, logger: logger}
 }
 
@@ -65,7 +72,8 @@ func (c *Connector) GetWarning() string {
 }
 
 // Run makes passes until ctx ends.
-func (c *Connector) Run(ctx context.Context) {
+func (c *Connector) Run(ctx context.Context, calls ProvideCalls) {
+	c.calls = calls
 	defer c.rpc.client.CloseIdleConnections()
 	for {
 		c.rpc.waitDuration = 0
@@ -75,13 +83,16 @@ func (c *Connector) Run(ctx context.Context) {
 			pause = min(max(pauseFactor*c.rpc.waitDuration, minPause), maxPause)
 		}
 		if err != nil {
-			warning = fmt.Sprintf("cannot follow Kubo at %s: %s", c.rpc.baseURL.Host, cidPattern.ReplaceAllString(err.Error(), "CID"))
+			warning = fmt.Sprintf("cannot follow Kubo at %s: %s", c.rpc.baseURL.Host, err)
 		}
 		c.warning.Store(warning)
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
+		for endTime := time.Now().Add(pause); time.Now().Before(endTime); {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(min(time.Until(endTime), minPause)):
+				_, _ = c.followIdentity(ctx) // new addresses wait for no pass, which reports a lasting error
+			}
 		}
 	}
 }
@@ -115,10 +126,11 @@ func (c *Connector) takeSnapshot(ctx context.Context) (*catalogSnapshot, error) 
 
 // runPass announces what the catalog lacks, and withdraws what Kubo lacks.
 func (c *Connector) runPass(ctx context.Context) error {
-	if err := c.checkIdentity(ctx); err != nil {
+	settings, err := c.followIdentity(ctx)
+	if err != nil {
 		return err
 	}
-	isEveryBlock, listings, err := c.rpc.selectListings(ctx)
+	isEveryBlock, listings, err := c.rpc.selectListings(settings)
 	if err != nil {
 		return err
 	}
@@ -127,7 +139,9 @@ func (c *Connector) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var listErr error
+	isAnnouncing := isEveryBlock || len(listings) > 0
+	// listErr prevents withdrawals. strategyErr does not, because those listings only select what to announce.
+	var listErr, strategyErr error
 	progress, err := c.peer.ProvideStream(ctx, func(yield func([]byte, error) bool) {
 		isStopped := false
 		announceIfMissing := func(multihash []byte) error {
@@ -139,59 +153,33 @@ func (c *Connector) runPass(ctx context.Context) error {
 			}
 			return nil
 		}
-		listErr = c.rpc.newListing("refs/local", nil)(ctx, func(multihash []byte) error {
-			if index, exists := snapshot.findIndex(multihash); exists {
-				snapshot.isListed[index] = true
-			} else if isEveryBlock {
-				return announceIfMissing(multihash)
-			}
-			return nil
-		})
-		for _, list := range listings {
-			if listErr == nil {
-				listErr = list(ctx, announceIfMissing)
+		markListed := func(isAnnounced bool) func([]byte) error {
+			return func(multihash []byte) error {
+				if index, exists := snapshot.findIndex(multihash); exists {
+					snapshot.isListed[index] = true
+				} else if isAnnounced {
+					return announceIfMissing(multihash)
+				}
+				return nil
 			}
 		}
-		if listErr == nil && (isEveryBlock || len(listings) > 0) {
-			listErr = announceIfMissing(c.peer.Endpoint().ID.Multihash()) // the address record
+		if listErr = c.rpc.newListing("refs/local", nil)(ctx, markListed(isEveryBlock)); listErr != nil && !isReported(listErr) {
+			return
 		}
+		if strategyErr = runListings(ctx, announceIfMissing, listings...); isAnnouncing {
+			_ = announceIfMissing(c.peer.Endpoint().ID.Multihash()) // the address record; ProvideStream returns the error
+		}
+		listErr = cmp.Or(listErr, c.rpc.listTopics(ctx, markListed(isAnnouncing)))
 	}, 0, nil)
 	withdrawnCount := 0
 	if err == nil {
 		if err = listErr; err == nil {
 			withdrawnCount, err = c.withdrawMissing(ctx, snapshot)
 		}
+		err = cmp.Or(err, strategyErr)
 	}
 	if progress.AcceptedCount+withdrawnCount > 0 {
 		c.logger.Info("followed Kubo's repository", "announced_count", progress.AcceptedCount, "withdrawn_count", withdrawnCount)
 	}
 	return err
-}
-
-// checkIdentity also adopts Kubo's addresses if no provide call has reported any.
-func (c *Connector) checkIdentity(ctx context.Context) error {
-	node, err := c.rpc.fetchValue(ctx, "id", nil)
-	if err != nil {
-		return err
-	}
-	self := c.peer.Endpoint().ID.String()
-	if node.ID != self {
-		return fmt.Errorf("its peer id is %.120q, expected this peer's id %s; create this peer with `wayfern init --identity` and Kubo's config file", node.ID, self)
-	}
-	if c.peer.HasContentAddress() {
-		return nil
-	}
-	var texts []string
-	_ = json.Unmarshal(node.Addresses, &texts) // after an error, no address is usable
-	var addresses []multiaddr.Multiaddr
-	for _, text := range texts {
-		// A newer node may have transports that this version cannot encode.
-		if address, err := multiaddr.NewMultiaddr(strings.TrimSuffix(text, "/p2p/"+self)); err == nil {
-			addresses = append(addresses, address)
-		}
-	}
-	if err := c.peer.ReportProviderAddresses(ctx, addresses); err != nil || c.peer.HasContentAddress() {
-		return err
-	}
-	return errors.New("it has no usable address; run its daemon online, or set provider_addresses")
 }

@@ -2,6 +2,7 @@ package kubo
 
 import (
 	"context"
+	"encoding/base32"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -34,9 +35,10 @@ func newCID(name rune) cid.Cid {
 
 // mockPeer has a catalog, and counts the ids of its writes.
 type mockPeer struct {
-	catalog    map[string]bool
-	addresses  []multiaddr.Multiaddr
-	writeCount int
+	catalog       map[string]bool
+	addresses     []multiaddr.Multiaddr
+	writeCount    int
+	callTimestamp int64
 }
 
 func newMockPeer(names string) *mockPeer {
@@ -85,7 +87,9 @@ func (p *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte
 	return announce.Progress{}, nil
 }
 
-func (p *mockPeer) Withdraw(_ context.Context, multihashes [][]byte) (int, error) {
+func (p *mockPeer) GetProvideCallTimestamp() int64 { return p.callTimestamp }
+
+func (p *mockPeer) WithdrawProvided(_ context.Context, multihashes [][]byte) (int, error) {
 	for _, key := range multihashes {
 		delete(p.catalog, string(key))
 		p.writeCount++
@@ -106,6 +110,7 @@ func newMockKubo(overrides map[string]http.HandlerFunc) http.Handler {
 			fmt.Fprintf(w, `{"ID": "%s", "Addresses": ["/ip4/127.0.0.1/tcp/1/p2p/%[1]s", "/future-transport"]}`, selfID)
 		},
 		"config/show": respondWith(`{"Addresses": {"Swarm": []}}`),
+		"pubsub/ls":   respondWith(`{"Type": "error", "Message": "experimental pubsub feature not enabled"}`),
 		"refs/local":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "abcde") },
 		"refs":        func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "d") },
 		"files/stat":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Hash", "c") },
@@ -132,13 +137,15 @@ func respondWith(body string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }
 }
 
-func newTestConnector(t *testing.T, peer Peer, overrides map[string]http.HandlerFunc) *Connector {
+func newTestConnector(t *testing.T, peer *mockPeer, overrides map[string]http.HandlerFunc) *Connector {
 	t.Helper()
 	server := httptest.NewServer(newMockKubo(overrides))
 	t.Cleanup(server.Close)
 	baseURL, err := url.Parse(server.URL)
 	storetest.RequireNoError(t, err)
-	return NewConnector(peer, baseURL, slog.New(slog.DiscardHandler))
+	connector := NewConnector(peer, baseURL, slog.New(slog.DiscardHandler))
+	connector.calls = peer
+	return connector
 }
 
 func TestPassAnnouncesOnlyWhatTheStrategyDoes(t *testing.T) {
@@ -149,6 +156,7 @@ func TestPassAnnouncesOnlyWhatTheStrategyDoes(t *testing.T) {
 		`{"Reprovider": {"Strategy": "roots"}}`:            "ae",
 		`{"Provide": {"Strategy": "mfs+unique"}}`:          "cde",
 		`{"Provide": {"Strategy": "pinned+mfs+entities"}}`: "ace",
+		`{"Provider": {"Enabled": false}}`:                 "e",
 		`{"Provide": {"Enabled": false}}`:                  "e",
 	} {
 		peer := newMockPeer("ex")
@@ -178,16 +186,18 @@ func TestFailedPassWithdrawsNothing(t *testing.T) {
 		"trailer": listThen(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set(http.TrailerPrefix+"X-Stream-Error", "trailer")
 		}),
-		"read error":          listThen(respondWith(`{"Err": "read error"}`)),
-		"unexpected EOF":      listThen(respondWith(`{"Ref": "`)),
-		"invalid character":   listThen(respondWith(`<html>`)),
-		"without a valid CID": listThen(respondWith(`{"Ref": "nonsense"}`)),
-		"read the response":   listThen(respondWith(strings.Repeat(" ", 2*maxValueSize))),
-		"the status is 404":   {"refs/local": http.NotFound},
-		"block/stat":          {"block/stat": abort},
-		"has 0 values":        {"config/show": respondWith("")},
-		`unknown part "new"`:  {"config/show": respondWith(`{"Provide": {"Strategy": "new"}}`)},
-		"no usable address":   {"id": respondWith(`{"ID": "` + selfID.String() + `"}`)},
+		"read error":            listThen(respondWith(`{"Err": "read error"}`)),
+		"unexpected EOF":        listThen(respondWith(`{"Ref": "`)),
+		"invalid character":     listThen(respondWith(`<html>`)),
+		"without a valid CID":   listThen(respondWith(`{"Ref": "nonsense"}`)),
+		"read the response":     listThen(respondWith(strings.Repeat(" ", 2*maxValueSize))),
+		"the status is 404":     {"refs/local": http.NotFound},
+		"block/stat":            {"block/stat": abort},
+		"pubsub/ls: the status": {"pubsub/ls": http.NotFound},
+		"in no multibase":       {"pubsub/ls": respondWith(`{"Strings": ["?"]}`)},
+		"has 0 values":          {"config/show": respondWith("")},
+		`unknown part "new"`:    {"config/show": respondWith(`{"Provide": {"Strategy": "new"}}`)},
+		"no usable address":     {"id": respondWith(`{"ID": "` + selfID.String() + `"}`)},
 		`"other", expected this peer's id ` + selfID.String(): {"id": respondWith(`{"ID": "other"}`)},
 	} {
 		peer := newMockPeer("abx")
@@ -223,14 +233,15 @@ func TestBlockThatReturnsJustBeforeItsWithdrawalIsProvidedAgain(t *testing.T) {
 }
 
 func TestWarningHasNoCID(t *testing.T) {
-	connector := newTestConnector(t, newMockPeer(""), map[string]http.HandlerFunc{"refs/local": respondWith(`{"Err": "cannot read ` + newCID('a').String() + `"}`)})
+	flatfsKey := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(newCID('a').Hash())
+	connector := newTestConnector(t, newMockPeer(""), map[string]http.HandlerFunc{"refs/local": respondWith(`{"Err": "cannot read ` + newCID('a').String() + ` at blocks/` + flatfsKey + `.data"}`)})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go connector.Run(ctx)
+	go connector.Run(ctx, connector.calls)
 	for connector.GetWarning() == "" {
 		time.Sleep(time.Millisecond)
 	}
-	if warning := connector.GetWarning(); !strings.HasSuffix(warning, `refs/local: "cannot read CID"`) {
+	if warning := connector.GetWarning(); !strings.HasSuffix(warning, `refs/local: "cannot read CID at blocks/CID.data"`) {
 		t.Errorf("the warning is %q", warning)
 	}
 }
@@ -249,13 +260,80 @@ func FuzzResponseWithdrawsNoHeldBlock(f *testing.F) {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		for _, command := range []string{"id", "config/show", "refs/local"} {
+		for _, command := range []string{"id", "config/show", "refs/local", "pubsub/ls"} {
 			peer := newMockPeer("abcde")
 			connector := NewConnector(peer, &url.URL{Scheme: "http", Host: "localhost", Path: "/"}, slog.New(slog.DiscardHandler))
+			connector.calls = peer
 			connector.rpc.client.Transport = roundTripper{newMockKubo(map[string]http.HandlerFunc{command: respondWith(body)})}
 			if err := connector.runPass(t.Context()); !strings.HasPrefix(peer.listNames(), "abcde") {
 				t.Errorf("with %q from %s, the peer provides %q after error %v", body, command, peer.listNames(), err)
 			}
 		}
 	})
+}
+
+func TestTopicIsProvidedWhileKuboSubscribesToIt(t *testing.T) {
+	key, _ := multihash.Sum([]byte("floodsub:news"), multihash.SHA2_256, -1)
+	for topics, isExpected := range map[string]bool{`["ubmV3cw"]`: true, `["ub3RoZXI"]`: false, "null": false} {
+		peer := newMockPeer("x")
+		peer.catalog[string(key)] = true
+		storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{"pubsub/ls": respondWith(`{"Strings": ` + topics + `}`)}).runPass(t.Context()))
+		if peer.catalog[string(key)] != isExpected || peer.listNames() != "abcde" {
+			t.Errorf("with the topics %s, the peer provides %q, and the topic: %t", topics, peer.listNames(), !isExpected)
+		}
+	}
+}
+
+func TestUnreadableBlockStopsNoOtherAnnounceOrWithdrawal(t *testing.T) {
+	// The root c links to a, m and d. Kubo cannot read m.
+	root := cid.NewCidV1(cid.DagProtobuf, newCID('c').Hash()).String()
+	for _, strategy := range []string{"mfs", "pinned"} {
+		for message, expectsWarning := range map[string]bool{"ipld: could not find": false, "data in file did not match": true} {
+			peer := newMockPeer("x")
+			err := newTestConnector(t, peer, map[string]http.HandlerFunc{
+				"config/show": respondWith(`{"Provide": {"Strategy": "` + strategy + `"}}`),
+				"files/stat":  respondWith(`{"Hash": "` + root + `"}`),
+				"pin/ls": func(w http.ResponseWriter, r *http.Request) {
+					fmt.Fprint(w, map[string]string{"all": `{"Type": "error", "Message": "` + message + `"}`, "recursive": `{"Cid": "` + root + `"}`}[r.FormValue("type")])
+				},
+				"refs": func(w http.ResponseWriter, r *http.Request) {
+					fmt.Fprint(w, map[string]string{root: `{"Err": "failed to fetch all nodes"}`, newCID('m').String(): `{"Err": "` + message + `"}`}[r.FormValue("arg")])
+				},
+				"dag/get": respondWith(fmt.Sprintf(`{"Links": [{"Hash": {"/": "%s"}}, {"Hash": {"/": "%s"}}, {"Hash": {"/": "%s"}}]}`, newCID('a'), newCID('m'), newCID('d'))),
+			}).runPass(t.Context())
+			if peer.listNames() != "acd" || (err != nil) != expectsWarning {
+				t.Errorf("with %s and %q, the peer provides %q after error %v, expected acd", strategy, message, peer.listNames(), err)
+			}
+		}
+	}
+}
+
+func TestAddressesFollowKuboUnlessALaterProvideCallHasSetThem(t *testing.T) {
+	const public, private, named, ofCall = "/dns4/kubo.example.org/tcp/1", "/ip4/10.0.0.1/tcp/1", "/ip4/10.0.0.2/tcp/1", "/ip4/10.0.0.3/tcp/1"
+	var current atomic.Value
+	peer := newMockPeer("")
+	connector := newTestConnector(t, peer, map[string]http.HandlerFunc{
+		"config/show": respondWith(`{"Addresses": {"AppendAnnounce": ["` + named + `"]}}`),
+		"id": func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"ID": "%s", "Addresses": ["%s"]}`, selfID, strings.Join(current.Load().([]string), `", "`))
+		},
+	})
+	for index, step := range []struct {
+		addresses, expected []string
+		followsCall         bool
+	}{
+		{[]string{private}, []string{private}, true},
+		{[]string{named, private}, []string{private, named}, false},
+		{[]string{private, named}, []string{ofCall}, true},
+		{[]string{public, private, named}, []string{named, public}, false},
+	} {
+		if current.Store(step.addresses); step.followsCall {
+			peer.addresses = []multiaddr.Multiaddr{multiaddr.StringCast(ofCall)}
+			peer.callTimestamp++
+		}
+		storetest.RequireNoError(t, connector.runPass(t.Context()))
+		if fmt.Sprint(peer.addresses) != fmt.Sprint(step.expected) {
+			t.Errorf("step %d: the addresses are %v, expected %v", index, peer.addresses, step.expected)
+		}
+	}
 }

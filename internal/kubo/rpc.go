@@ -9,42 +9,62 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
+
+	"github.com/ipfs/go-cid"
 )
 
 const (
 	// stallTimeout bounds each wait for Kubo's next value. A whole listing has no limit.
 	stallTimeout = 5 * time.Minute
+	// pingTimeout is the silence after which an HTTP/2 connection gets a ping, and the time for its reply.
+	pingTimeout = 15 * time.Second
 	// maxValueSize is far above any configuration or line of a listing.
 	maxValueSize = 16 << 20
 )
 
 var errStalled = fmt.Errorf("no response for %s", stallTimeout)
 
-// rpcError is an error that Kubo itself has reported.
+// keyPattern matches a CID, a multihash or a datastore key, in any base that Kubo prints.
+var keyPattern = regexp.MustCompile(`[a-zA-Z0-9_-]{20,}`)
+
+// rpcError is an error that Kubo itself has reported. Its text is logged, so it has no key.
 type rpcError string
 
-func (e rpcError) Error() string { return fmt.Sprintf("%.300q", string(e)) }
+func (e rpcError) Error() string {
+	return fmt.Sprintf("%.300q", keyPattern.ReplaceAllString(string(e), "CID"))
+}
+
+// isReported reports whether err is an rpcError, after which other calls may succeed.
+func isReported(err error) bool { return errors.As(err, new(rpcError)) }
+
+// hasMessage reports whether err is an rpcError that contains text.
+func hasMessage(err error, text string) bool {
+	message, _ := errors.AsType[rpcError](err)
+	return strings.Contains(string(message), text)
+}
 
 // isBlockMissing reports whether err is Kubo's statement that it lacks a block.
-func isBlockMissing(err error) bool {
-	message, _ := errors.AsType[rpcError](err)
-	return strings.Contains(string(message), "ipld: could not find")
-}
+func isBlockMissing(err error) bool { return hasMessage(err, "ipld: could not find") }
 
 // rpcValue has the fields of every response that the connector reads.
 type rpcValue struct {
 	// Of id. Addresses is an object in config/show.
 	ID        string
 	Addresses json.RawMessage
-	// Of config/show. Kubo had the strategy under Reprovider before v0.38.
-	Provide, Reprovider struct {
+	// Of config/show. Before v0.38, Kubo had Enabled under Provider, and Strategy under Reprovider.
+	Provide, Provider, Reprovider struct {
 		Enabled  *bool
 		Strategy string
 	}
 	// Of refs, pin/ls and files/stat.
 	Ref, Err, Cid, Hash string
+	// Of dag/get, for a dag-pb block.
+	Links []struct{ Hash cid.Cid }
+	// Of pubsub/ls, in a multibase.
+	Strings []string
 	// Of an error, whose Type is "error".
 	Type, Message string
 }

@@ -2,7 +2,6 @@ package kubo
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"slices"
 	"time"
@@ -13,7 +12,7 @@ import (
 // withdrawalChunkSize bounds the calls between Kubo's statement that it lacks a block and that block's withdrawal.
 const withdrawalChunkSize = 256
 
-// withdrawMissing withdraws the ids of snapshot whose blocks Kubo lacks.
+// withdrawMissing withdraws the ids of snapshot that Kubo has not listed, and whose blocks it lacks.
 func (c *Connector) withdrawMissing(ctx context.Context, snapshot *catalogSnapshot) (withdrawnCount int, err error) {
 	isWithdrawn := make([]bool, len(snapshot.hashes))
 	for part, err := range c.peer.ListProvided(ctx) {
@@ -32,7 +31,7 @@ func (c *Connector) withdrawMissing(ctx context.Context, snapshot *catalogSnapsh
 			if len(missing) == 0 {
 				continue
 			}
-			count, err := c.peer.Withdraw(ctx, missing)
+			count, err := c.calls.WithdrawProvided(ctx, missing)
 			if withdrawnCount += count; err != nil {
 				return withdrawnCount, err
 			}
@@ -59,24 +58,24 @@ func (c *Connector) selectMissing(ctx context.Context, multihashes [][]byte) (mi
 		_, err := c.rpc.fetchValue(ctx, "block/stat", url.Values{"arg": {cid.NewCidV1(cid.Raw, multihash).String()}})
 		if isBlockMissing(err) {
 			missing = append(missing, multihash)
-		} else if _, isReported := errors.AsType[rpcError](err); err != nil && !isReported {
+		} else if err != nil && !isReported(err) {
 			return nil, err
 		} // after another error, such as for a hash function that Kubo rejects, the id stays
 	}
 	return missing, nil
 }
 
-// provideReturned announces the withdrawn blocks that Kubo has again. Its provide call for one
+// provideReturned announces the withdrawn blocks and topics that Kubo has again. Its provide call for one
 // that was added just before the withdrawal has changed nothing, and is not repeated.
 func (c *Connector) provideReturned(ctx context.Context, isWithdrawn func(multihash []byte) bool) error {
 	var listErr error
 	_, err := c.peer.ProvideStream(ctx, func(yield func([]byte, error) bool) {
-		listErr = c.rpc.newListing("refs/local", nil)(ctx, func(multihash []byte) error {
+		listErr = runListings(ctx, func(multihash []byte) error {
 			if isWithdrawn(multihash) && !yield(multihash, nil) {
 				return context.Canceled
 			}
 			return nil
-		})
+		}, c.rpc.newListing("refs/local", nil), c.rpc.listTopics)
 	}, 0, nil)
 	if err != nil {
 		return err // listErr may still be written

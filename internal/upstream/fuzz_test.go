@@ -20,7 +20,7 @@ func FuzzReadRecords(f *testing.F) {
 		if isStream {
 			mediaType = ndjsonType
 		}
-		err := readRecords(mediaType, bytes.NewReader(body), func(r Record) {
+		err := readRecords(mediaType, bytes.NewReader(body), func(r Record) bool {
 			count++
 			_, idErr := multihash.Cast(r.PeerID)
 			if _, err := json.Marshal(r.Fields); err != nil || idErr != nil {
@@ -31,6 +31,7 @@ func FuzzReadRecords(f *testing.F) {
 					t.Fatal("an address is empty")
 				}
 			}
+			return true
 		})
 		if count > maxRecordCount || err == nil && !isStream && !bytes.Contains(body, []byte("{")) {
 			t.Fatalf("%d records without an error", count)

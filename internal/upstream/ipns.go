@@ -10,9 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ipfs/go-cid"
-	"github.com/multiformats/go-multibase"
-
 	"github.com/wayfern/wayfern/internal/contentid"
 )
 
@@ -22,23 +19,26 @@ const IPNSType = "application/vnd.ipfs.ipns-record"
 // ErrInvalidIPNS marks a name or a record of the caller that no router would accept.
 var ErrInvalidIPNS = errors.New("invalid IPNS name or record")
 
-// newIPNSPath has name in its canonical form.
-func newIPNSPath(name []byte) []string {
-	return []string{"ipns", cid.NewCidV1(cid.Libp2pKey, name).Encode(multibase.MustNewEncoder(multibase.Base36))}
+// IPNSResult is the newest record that the routers have, and that the owner of the name has signed.
+type IPNSResult struct {
+	// Record is nil if every router that serves IPNS has said that there is none.
+	Record []byte
+	// Lifetime is how long the result may be cached, and Expiry the end of the record's validity.
+	Lifetime time.Duration
+	Expiry   time.Time
+	// IsPartial means that a router has failed, which may have a newer record.
+	IsPartial bool
 }
 
-// GetIPNS returns the newest record that the owner of the name has signed. It returns
-// nil without an error only if every router that serves IPNS has said that there is none.
-func (r *Routers) GetIPNS(ctx context.Context, incoming http.Header, nameText string) (encoded []byte, lifetime time.Duration, err error) {
+// GetIPNS waits for every router, since the slowest may have the newest record.
+func (r *Routers) GetIPNS(ctx context.Context, incoming http.Header, nameText string) (IPNSResult, error) {
 	name, err := contentid.ParsePeerID(nameText)
 	if err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", ErrInvalidIPNS, err)
+		return IPNSResult{}, fmt.Errorf("%w: %w", ErrInvalidIPNS, err)
 	}
 	var mutex sync.Mutex
 	var newest *ipnsRecord
-	hasRecord := make(chan struct{})
-	q := request{method: http.MethodGet, path: newIPNSPath(name), header: http.Header{"Accept": {IPNSType}}, isOptional: true}
-	call, err := r.start(ctx, incoming, q, func(response *http.Response) error {
+	call, err := r.start(ctx, incoming, newGetRequest(ipnsKind, name), func(response *http.Response) error {
 		// These are the specification's two forms of absence.
 		if response.StatusCode == http.StatusNotFound || strings.HasPrefix(response.Header.Get("Content-Type"), "text/plain") {
 			return nil
@@ -47,21 +47,18 @@ func (r *Routers) GetIPNS(ctx context.Context, incoming http.Header, nameText st
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil && !record.isExpired() && record.isNewer(newest) {
-			if newest == nil {
-				close(hasRecord)
-			}
 			newest = record
 		}
 		return err
 	})
 	if err != nil {
-		return nil, 0, err
+		return IPNSResult{}, err
 	}
-	summary := call.Wait(hasRecord)
-	if newest == nil {
-		return nil, min(summary.Lifetime, ShortLifetime), summary.getAbsenceError()
+	summary := call.Wait(nil)
+	if newest == nil || newest.isExpired() {
+		return IPNSResult{Lifetime: min(summary.Lifetime, ShortLifetime)}, summary.getAbsenceError()
 	}
-	return newest.encoded, min(newest.getLifetime(), summary.Lifetime), nil
+	return IPNSResult{Record: newest.encoded, Lifetime: min(newest.getLifetime(), summary.Lifetime), Expiry: newest.expiry, IsPartial: summary.Err != nil}, nil
 }
 
 func readIPNS(name []byte, response *http.Response) (*ipnsRecord, error) {
@@ -99,7 +96,10 @@ func (r *Routers) PutIPNS(ctx context.Context, incoming http.Header, nameText st
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidIPNS, err)
 	}
-	q := request{method: http.MethodPut, path: newIPNSPath(name), header: http.Header{"Content-Type": {IPNSType}}, body: encoded, isOptional: true}
+	q := newGetRequest(ipnsKind, name)
+	q.method, q.body = http.MethodPut, encoded
+	q.header.Del("Accept")
+	q.header.Set("Content-Type", IPNSType)
 	call, err := r.start(ctx, incoming, q, func(response *http.Response) error {
 		if response.StatusCode == http.StatusNotFound {
 			return ErrNotServed

@@ -9,8 +9,9 @@ import (
 	"io"
 	"mime"
 	"net/http"
-	"net/url"
+	"strings"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/wayfern/wayfern/internal/contentid"
@@ -41,10 +42,11 @@ type Record struct {
 	Fields map[string]json.RawMessage
 }
 
-// FindRecords requests /routing/v1/kind/key with the filters of incoming, where kind is "providers"
-// or "peers". onRecord runs concurrently, until the end of Wait, which the caller must call.
-func (r *Routers) FindRecords(ctx context.Context, incoming *http.Request, kind, key string, onRecord func(Record)) (*Call, error) {
-	q := request{method: http.MethodGet, path: []string{kind, key}, query: url.Values{}, header: http.Header{"Accept": {ndjsonType + ", application/json"}}, isOptional: kind == "peers"}
+// FindRecords requests the list of id with the filters of incoming. kind is ProvidersKind or PeersKind.
+// onRecord returns whether it uses a record. It runs concurrently, until the end of Wait, which the caller must call.
+func (r *Routers) FindRecords(ctx context.Context, incoming *http.Request, kind string, id cid.Cid, onRecord func(Record) bool) (*Call, error) {
+	q := newGetRequest(kind, id.Hash())
+	q.keyText = id.String()
 	for name, values := range incoming.URL.Query() {
 		if name == "filter-addrs" || name == "filter-protocols" {
 			q.query[name] = values
@@ -63,64 +65,93 @@ func (r *Routers) FindRecords(ctx context.Context, incoming *http.Request, kind,
 	})
 }
 
-// readRecords passes on the valid records of a list, also if others are not.
-func readRecords(mediaType string, body io.Reader, onRecord func(Record)) (err error) {
-	limited := &io.LimitedReader{R: body, N: maxListSize}
-	decoder, count := json.NewDecoder(limited), 0
-	addRecord := func(encoded json.RawMessage) (isFull bool) {
-		if count++; count > maxRecordCount {
-			err = cmp.Or(err, errTruncated)
-			return true
-		}
-		record, isKnown, recordErr := decodeRecord(encoded)
-		if err = cmp.Or(err, recordErr); isKnown && recordErr == nil {
-			onRecord(record)
-		}
-		return false
-	}
-	var decodeErr error
-	switch mediaType {
-	case ndjsonType:
-		for isFull := false; !isFull && decodeErr == nil; {
-			var encoded json.RawMessage
-			if decodeErr = decoder.Decode(&encoded); decodeErr == nil {
-				isFull = addRecord(encoded)
-			} else if errors.Is(decodeErr, io.EOF) && limited.N > 0 {
-				return err
-			}
-		}
-	case "application/json":
-		var records []json.RawMessage
-		records, decodeErr = decodeList(decoder)
-		for _, encoded := range records {
-			if addRecord(encoded) {
-				break
-			}
-		}
-	default:
+// readRecords passes on the valid records of a list, also if others are not, or if it is cut off.
+// Only distinct records that onRecord uses count towards maxRecordCount.
+func readRecords(mediaType string, body io.Reader, onRecord func(Record) bool) (err error) {
+	decode := decodeStream
+	if mediaType == "application/json" {
+		decode = decodeList
+	} else if mediaType != ndjsonType {
 		return fmt.Errorf("it answered with the content type %.40q, expected JSON", mediaType)
 	}
+	limited, used := &io.LimitedReader{R: body, N: maxListSize}, map[string]bool{}
+	decodeErr := decode(json.NewDecoder(limited), func(encoded json.RawMessage) error {
+		record, isKnown, recordErr := decodeRecord(encoded)
+		err = cmp.Or(err, recordErr)
+		switch key := fmt.Sprintf("%q %q %q", record.PeerID, record.Addresses, record.Protocols); {
+		case !isKnown || recordErr != nil || used[key]:
+		case len(used) == maxRecordCount:
+			return errTruncated
+		case onRecord(record):
+			used[key] = true
+		}
+		return nil
+	})
 	switch {
-	case decodeErr == nil:
-		return err
 	case errors.Is(decodeErr, context.DeadlineExceeded):
 		return context.DeadlineExceeded
-	case limited.N == 0:
-		return errTruncated
+	case limited.N == 0 || errors.Is(decodeErr, errTruncated):
+		return cmp.Or(err, errTruncated)
+	case decodeErr != nil:
+		return errMalformed
 	}
-	return errMalformed
+	return err
 }
 
-// decodeList fails for an object without a list, such as an error message.
-func decodeList(decoder *json.Decoder) (records []json.RawMessage, err error) {
-	var list struct{ Providers, Peers json.RawMessage }
-	if err := decoder.Decode(&list); err != nil {
-		return nil, err
+// decodeStream passes each value to handle, until the input ends.
+func decodeStream(decoder *json.Decoder, handle func(json.RawMessage) error) error {
+	for {
+		var encoded json.RawMessage
+		if err := decoder.Decode(&encoded); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := handle(encoded); err != nil {
+			return err
+		}
 	}
-	if list.Providers == nil {
-		list.Providers = list.Peers
+}
+
+// decodeList passes each element of an object's list to handle. It fails for an object without a list, such as an error message.
+func decodeList(decoder *json.Decoder, handle func(json.RawMessage) error) error {
+	if token, err := decoder.Token(); token != json.Delim('{') {
+		return cmp.Or(err, errMalformed)
 	}
-	return records, json.Unmarshal(list.Providers, &records)
+	missingErr := errMalformed
+	for decoder.More() {
+		token, err := decoder.Token()
+		if name, _ := token.(string); strings.EqualFold(name, ProvidersKind) || strings.EqualFold(name, PeersKind) {
+			missingErr, err = nil, decodeArray(decoder, handle)
+		} else if err == nil {
+			err = decoder.Decode(new(json.RawMessage))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := decoder.Token()
+	return cmp.Or(err, missingErr)
+}
+
+// decodeArray takes null for an empty array.
+func decodeArray(decoder *json.Decoder, handle func(json.RawMessage) error) error {
+	if token, err := decoder.Token(); token == nil {
+		return err
+	} else if token != json.Delim('[') {
+		return errMalformed
+	}
+	for decoder.More() {
+		var encoded json.RawMessage
+		if err := decoder.Decode(&encoded); err != nil {
+			return err
+		}
+		if err := handle(encoded); err != nil {
+			return err
+		}
+	}
+	_, err := decoder.Token()
+	return err
 }
 
 // decodeRecord omits the addresses that it cannot parse. isKnown is false for a schema that clients would skip.

@@ -6,19 +6,20 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multibase"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -30,15 +31,20 @@ const (
 	// ShortLifetime is the cache lifetime that the specification suggests for an empty reply.
 	ShortLifetime = 15 * time.Second
 	maxLifetime   = 48 * time.Hour
-	// loopHeader (RFC 8586) names the gateways that a request has passed, at most maxHopCount.
-	loopHeader, loopPrefix, maxHopCount = "Cdn-Loop", "wayfern-", 8
+	// pingTimeout is the silence after which an HTTP/2 connection gets a ping, and the time for its reply.
+	pingTimeout = 5 * time.Second
 	// warningDuration is how long a router's last failure stays in the status.
 	warningDuration = 10 * time.Minute
 )
 
+// The kinds of requests, as paths name them.
+const (
+	ProvidersKind = "providers"
+	PeersKind     = "peers"
+	ipnsKind      = "ipns"
+)
+
 var (
-	// ErrLoop refuses a request that this gateway has sent itself.
-	ErrLoop = errors.New("the request has already passed this gateway, or too many others")
 	// ErrNotServed means that no router serves this kind of request.
 	ErrNotServed = errors.New("no upstream router serves this request")
 	errBusy      = fmt.Errorf("%d requests to it are running, which is the limit", maxRequestCount)
@@ -47,21 +53,27 @@ var (
 
 // Routers is the upstream endpoints of one gateway. It is safe for concurrent use.
 type Routers struct {
-	routers []*router
-	client  *http.Client
-	timeout time.Duration
-	// loopName is random, so that it does not identify the peer.
-	loopName string
+	routers  []*router
+	timeout  time.Duration
+	loops    *loopDetector
 	requests *prometheus.CounterVec
+	// lifetimeContext ends the probes at Close.
+	lifetimeContext context.Context
+	cancel          context.CancelFunc
 }
 
 type router struct {
 	// number is the position in the configuration, from 1. Callers get only that.
 	number       int
 	baseURL      *url.URL
+	client       *http.Client
 	requestCount atomic.Int64
 	// failure is nil if the last request succeeded.
 	failure atomic.Pointer[failure]
+	// mutex guards keyCounts, the running requests for each key, and probes, the latest one of each kind.
+	mutex     sync.Mutex
+	keyCounts map[string]int
+	probes    map[string]*probe
 }
 
 type failure struct {
@@ -71,20 +83,33 @@ type failure struct {
 
 // NewRouters returns routers that each get timeout for a request.
 func NewRouters(baseURLs []*url.URL, timeout time.Duration, registry prometheus.Registerer) *Routers {
-	r := &Routers{timeout: timeout, loopName: loopPrefix + rand.Text()}
-	r.client = &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 64 << 10},
-		// A redirect would show the request to a host that the operator has not chosen.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	r := &Routers{timeout: timeout, loops: newLoopDetector()}
+	r.lifetimeContext, r.cancel = context.WithCancel(context.Background())
 	r.requests = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "wayfern_upstream_requests_total", Help: "Requests to upstream routers, by host and result."}, []string{"host", "result"})
 	for index, baseURL := range baseURLs {
-		r.routers = append(r.routers, &router{number: index + 1, baseURL: baseURL})
+		r.routers = append(r.routers, &router{number: index + 1, baseURL: baseURL, client: newClient(timeout), keyCounts: map[string]int{}, probes: map[string]*probe{}})
 		r.requests.WithLabelValues(baseURL.Host, "failed")
 	}
 	registry.MustRegister(r.requests)
 	return r
 }
+
+func newClient(timeout time.Duration) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: 64 << 10,
+			// A dial and its handshake outlast the request that started them.
+			DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSHandshakeTimeout: timeout,
+			// All requests share one HTTP/2 connection, and their timeouts do not close it.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		},
+		// A redirect would show the request to a host that the operator has not chosen.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Close cancels the requests that no caller has started.
+func (r *Routers) Close() { r.cancel() }
 
 // GetWarning names each router whose last request has failed recently, or returns "". r may be nil.
 func (r *Routers) GetWarning() string {
@@ -101,13 +126,28 @@ func (r *Routers) GetWarning() string {
 // request is what each router gets.
 type request struct {
 	method string
-	// path follows /routing/v1/.
-	path   []string
-	query  url.Values
-	header http.Header
-	body   []byte
-	// isOptional means that a router need not implement the request.
-	isOptional bool
+	kind   string
+	// key is a multihash, and keyText its form in the path.
+	key     []byte
+	keyText string
+	query   url.Values
+	header  http.Header
+	body    []byte
+}
+
+// newGetRequest has a peer id or a name in its canonical form, and a content key as a raw CID.
+func newGetRequest(kind string, key []byte) request {
+	q := request{method: http.MethodGet, kind: kind, key: key, query: url.Values{}, header: http.Header{"Accept": {ndjsonType + ", application/json"}, "User-Agent": {"wayfern"}}}
+	switch kind {
+	case ProvidersKind:
+		q.keyText = cid.NewCidV1(cid.Raw, key).String()
+	case PeersKind:
+		q.keyText = cid.NewCidV1(cid.Libp2pKey, key).String()
+	default:
+		q.keyText = cid.NewCidV1(cid.Libp2pKey, key).Encode(multibase.MustNewEncoder(multibase.Base36))
+		q.header.Set("Accept", IPNSType)
+	}
+	return q
 }
 
 // Summary is how the routers have answered one request.
@@ -131,22 +171,28 @@ type Call struct {
 
 // start sends q to every router. read gets each response with the status 200 or 404, concurrently.
 func (r *Routers) start(ctx context.Context, incoming http.Header, q request, read func(*http.Response) error) (*Call, error) {
-	hops := slices.DeleteFunc(strings.FieldsFunc(strings.Join(incoming.Values(loopHeader), ","), isListSeparator), func(name string) bool {
-		return !strings.HasPrefix(name, loopPrefix) || len(name) != len(r.loopName)
-	})
-	if len(hops) >= maxHopCount || slices.Contains(hops, r.loopName) {
+	hops, err := r.loops.admitRequest(incoming)
+	if err != nil {
+		return nil, err
+	}
+	if r.recordProbeReturn(q) {
 		return nil, ErrLoop
 	}
-	q.header.Set(loopHeader, strings.Join(append(hops, r.loopName), ", "))
-	q.header.Set("User-Agent", "wayfern")
+	q.header.Set(loopHeader, hops)
 	c := &Call{ended: make(chan struct{}), summary: Summary{Lifetime: maxLifetime}}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	for _, router := range r.routers {
 		workers.Go(func() {
-			lifetime, err := r.send(ctx, router, q, read)
+			lifetime := ShortLifetime
+			release, err := r.admitKey(ctx, router, q)
+			if err == nil {
+				lifetime, err = r.send(ctx, router, q, read)
+				release()
+			}
 			if err != nil && ctx.Err() != nil {
 				err = context.Cause(ctx)
+				r.startProbe(router, q.kind) // this request does not show whether the router would have answered
 			}
 			r.recordResult(router, err, ctx.Err() != nil)
 			c.addResult(router, lifetime, err)
@@ -159,8 +205,6 @@ func (r *Routers) start(ctx context.Context, incoming http.Header, q request, re
 	return c, nil
 }
 
-func isListSeparator(r rune) bool { return r == ',' || r == ' ' }
-
 func (r *Routers) send(ctx context.Context, router *router, q request, read func(*http.Response) error) (lifetime time.Duration, err error) {
 	defer router.requestCount.Add(-1)
 	if router.requestCount.Add(1) > maxRequestCount {
@@ -168,22 +212,22 @@ func (r *Routers) send(ctx context.Context, router *router, q request, read func
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	target := router.baseURL.JoinPath(append([]string{"routing", "v1"}, q.path...)...)
+	target := router.baseURL.JoinPath("routing", "v1", q.kind, q.keyText)
 	target.RawQuery = q.query.Encode()
 	outgoing, err := http.NewRequestWithContext(ctx, q.method, target.String(), bytes.NewReader(q.body))
 	if err != nil {
 		return ShortLifetime, errors.New("the request is invalid")
 	}
 	outgoing.Header = q.header.Clone()
-	response, err := r.client.Do(outgoing)
+	response, err := router.client.Do(outgoing)
 	if err != nil {
 		return ShortLifetime, errors.Unwrap(err) // without the URL, which has the CID
 	}
 	defer response.Body.Close()
 	switch status := response.StatusCode; {
-	case status == http.StatusLoopDetected: // an earlier gateway of this request has that router's records
+	case status == http.StatusLoopDetected: // another path of this lookup has that router's records
 		return 0, ErrNotServed
-	case q.isOptional && (status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed):
+	case q.kind != ProvidersKind && (status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed):
 		return maxLifetime, ErrNotServed
 	case status != http.StatusOK && status != http.StatusNotFound:
 		return ShortLifetime, fmt.Errorf("it answered with status %d", status)
@@ -203,11 +247,14 @@ func (r *Routers) recordResult(router *router, err error, isCanceled bool) {
 		router.failure.Store(nil)
 	case errors.Is(err, ErrNotServed):
 		result = "not_served"
-	case isCanceled || errors.Is(err, errTruncated):
+	case isCanceled || errors.Is(err, errTruncated) || errors.Is(err, errNested):
 		result = "cut_off"
 	default:
 		result = "failed"
 		router.failure.Store(&failure{err, time.Now()})
+		if errors.Is(err, context.DeadlineExceeded) { // the idle connections may be lost too, and HTTP/1.1 has no pings
+			router.client.CloseIdleConnections()
+		}
 	}
 	r.requests.WithLabelValues(router.baseURL.Host, result).Inc()
 }
@@ -224,7 +271,7 @@ func (c *Call) addResult(router *router, lifetime time.Duration, err error) {
 	}
 }
 
-// Wait returns once every router has ended, which is soon after hasResult is closed.
+// Wait returns once every router has ended, which is soon after hasResult is closed. hasResult may be nil.
 func (c *Call) Wait(hasResult <-chan struct{}) Summary {
 	select {
 	case <-c.ended:

@@ -116,11 +116,12 @@ func TestNginxCachesTheRepliesToBoxoAndHelia(t *testing.T) {
 		},
 	})
 	defer front.Close()
-	for range 3 {
+	// A lookup that becomes a stream, as on a slow machine, is not cached.
+	waitUntil(t, func() error {
 		checkRoutingClients(t, devnet.Peer{API: front.URL}, routingRequest{endpoint: "providers", cid: id}, peerID+" "+address, "")
-	}
-	// Each client's Accept header has an entry of its own, which may expire once on a slow machine.
-	if hitCount.Load() < 2 {
-		t.Errorf("%d of %d requests were cache hits, expected at least 2", hitCount.Load(), requestCount.Load())
-	}
+		if hitCount.Load() < 2 {
+			return fmt.Errorf("%d of %d requests were cache hits, expected at least 2", hitCount.Load(), requestCount.Load())
+		}
+		return nil
+	})
 }
