@@ -68,5 +68,5 @@ func RestoreCatalog(ctx context.Context, c Config, input io.Reader, options *Res
 		return RestoreResult{}, err
 	}
 	result, err := node.RestoreCatalog(ctx, nodeConfig, input, node.RestoreOptions{KeepsLapsed: options.KeepLapsed, OnOmit: options.OnOmit})
-	return RestoreResult(result), err
+	return RestoreResult{result.BackupTime, result.RestoredCount, result.OmittedCount}, err
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	magic         = "wayfern-catalog-backup\n"
-	formatVersion = 1
+	formatVersion = 2
 	maxHeaderSize = 64 << 10
 )
 
@@ -34,17 +34,22 @@ type Header struct {
 	Provider identity.PeerID
 	// Time precedes the snapshot, and is in Unix milliseconds.
 	Time int64
-	// Addresses is the binary multiaddrs that an IPFS node has reported.
+	// Addresses is the binary multiaddrs of provider_addresses, or those that an IPFS node has reported.
 	Addresses [][]byte
+	// RecordLifetime is the one in force at Time. It is 0 in format 1.
+	RecordLifetime time.Duration
 }
 
 // Code implements codec.Value.
 func (h *Header) Code(c *codec.Codec) {
-	c.FormatVersion("the backup", formatVersion)
+	version := c.FormatVersions("the backup", 1, formatVersion)
 	c.Fixed(h.Network[:])
 	c.Fixed(h.Provider[:])
 	codec.Uint(c, &h.Time)
 	codec.SliceFunc(c, &h.Addresses, record.MaxAddressCount, func(address *[]byte) { codec.Bytes(c, address, record.MaxAddressLength) })
+	if version >= 2 {
+		codec.Uint(c, &h.RecordLifetime)
+	}
 }
 
 // GetTime returns Time.

@@ -14,7 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/store/memory"
 )
 
-var testHeader = Header{Network: identity.NetworkID{1}, Provider: identity.PeerID{2}, Time: 3, Addresses: [][]byte{{4, 127, 0, 0, 1}}}
+var testHeader = Header{Network: identity.NetworkID{1}, Provider: identity.PeerID{2}, Time: 3, Addresses: [][]byte{{4, 127, 0, 0, 1}}, RecordLifetime: 5}
 
 func writeBackup(t testing.TB, idCount int) []byte {
 	t.Helper()

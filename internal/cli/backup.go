@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -9,12 +8,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/ipfs/go-cid"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/backup"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node"
 )
@@ -30,17 +32,18 @@ func newProvideBackupCommand() *cobra.Command {
 			if isTerminal(command.OutOrStdout()) {
 				return newExitError(ExitUsage, "standard output is a terminal or a device, expected a file or a pipe")
 			}
-			return downloadBackup(ctx, client, command.OutOrStdout())
+			_, err := downloadBackup(ctx, client, command.OutOrStdout())
+			return err
 		})
 }
 
 // downloadBackup checks the file while it passes it on.
-func downloadBackup(ctx context.Context, client *httpapi.Client, output io.Writer) error {
+func downloadBackup(ctx context.Context, client *httpapi.Client, output io.Writer) (idCount int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(client.WriteBackup(ctx, writer)) }()
-	_, err := backup.Read(io.TeeReader(reader, output), nil)
-	return err
+	_, idCount, err = node.CheckBackup(io.TeeReader(reader, output))
+	return idCount, err
 }
 
 // saveBackup replaces the file at path only with a complete, synced backup.
@@ -48,13 +51,21 @@ func saveBackup(ctx context.Context, client *httpapi.Client, path string) error 
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return newExitError(ExitUsage, "%s is not a regular file; use - for standard output", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	removeAbandonedBackups(path)
+	file, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*.tmp")
 	if err != nil {
 		return markInvalidInput(err)
 	}
 	defer os.Remove(file.Name()) //nolint:errcheck // the rename has removed it, or an error is being returned
-	if err := cmp.Or(downloadBackup(ctx, client, file), file.Sync(), file.Close()); err != nil {
+	lock := flock.New(file.Name())
+	defer lock.Close()
+	_, _ = lock.TryLock() // on a file system without locks, removeAbandonedBackups removes nothing
+	idCount, err := downloadBackup(ctx, client, file)
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
+	}
+	if idCount == 0 && hasBackupWithIDs(path) {
+		return newExitError(ExitUsage, "the peer provides no ids, so the backup in %s was kept; restore it, or delete it first", path)
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
@@ -64,6 +75,33 @@ func saveBackup(ctx context.Context, client *httpapi.Client, path string) error 
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// removeAbandonedBackups removes the temporary files for path that no running command has locked.
+func removeAbandonedBackups(path string) {
+	pattern := regexp.MustCompile("^" + regexp.QuoteMeta(getTemporaryPrefix(path)) + `\d+\.tmp$`)
+	entries, _ := os.ReadDir(filepath.Dir(path)) // creating the next file reports any error that matters
+	for _, entry := range entries {
+		if !pattern.MatchString(entry.Name()) || !entry.Type().IsRegular() {
+			continue
+		}
+		lock := flock.New(filepath.Join(filepath.Dir(path), entry.Name()))
+		if isLocked, _ := lock.TryLock(); isLocked {
+			_, _ = os.Remove(lock.Path()), lock.Close() // the next backup tries again
+		}
+	}
+}
+
+func hasBackupWithIDs(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, idCount, _ := node.CheckBackup(file) // even a damaged one has more than an empty one
+	return idCount > 0
 }
 
 // restoreCommand is the flags of provide restore.
@@ -91,6 +129,8 @@ of every id: those without a record are left out, and printed one per line.`,
 }
 
 func (r *restoreCommand) run(command *cobra.Command, arguments []string) error {
+	// This makes config.toml optional, which a new disk may lack.
+	r.flags.networkPath = r.flags.getSources().GetNetworkPath()
 	loaded, err := r.flags.loadDirectory(command.ErrOrStderr())
 	if err != nil {
 		return err
@@ -104,15 +144,17 @@ func (r *restoreCommand) run(command *cobra.Command, arguments []string) error {
 		defer file.Close()
 		input = file
 	}
-	output := bufio.NewWriter(command.OutOrStdout())
+	// Without a buffer, a failed write ends the restore before it has created the catalog.
 	r.options.OnOmit = func(id cid.Cid) error {
-		_, err := fmt.Fprintln(output, id)
+		_, err := fmt.Fprintln(command.OutOrStdout(), id)
 		return err
 	}
 	result, err := node.RestoreCatalog(command.Context(), node.Config{
 		Network: loaded.network, Settings: loaded.settings, Key: loaded.key, DataDirectory: loaded.path, Software: r.program.Software,
 	}, input, r.options)
 	switch {
+	case errors.Is(err, node.ErrRestoreNeedsUpgrade):
+		return newExitError(ExitVersionRefused, "%w; restore with wayfern, after which this software can run the peer, or pass --keep-lapsed to provide withdrawn ids too", err)
 	case errors.Is(err, node.ErrRestoreUnchecked):
 		return newExitError(ExitUnavailable, "%w; repeat the command, or pass --keep-lapsed to provide withdrawn ids too", err)
 	case errors.Is(err, node.ErrAllLapsed):
@@ -123,5 +165,11 @@ func (r *restoreCommand) run(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	command.PrintErrf("restored %d ids as of %s, and left out %d without a record; start the peer now\n", result.RestoredCount, result.BackupTime.Format(time.RFC3339), result.OmittedCount)
-	return output.Flush()
+	if !result.HasContentAddress && loaded.settings.KuboAPI == "" {
+		command.PrintErrln("warning: the backup has no content address; if the peer had provider_addresses or kubo_api, set that before you start it")
+	}
+	if _, err := os.Stat(filepath.Join(loaded.path, config.PeerFileName)); err != nil {
+		command.PrintErrf("the directory has no %s; copy it there, or run init with the peer's --role, unless the peer starts with --network-file\n", config.PeerFileName)
+	}
+	return nil
 }

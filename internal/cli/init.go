@@ -28,6 +28,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create an identity and its data directory, and print the peer id",
 		Long: `Create an identity and its data directory, and print the peer id.
 The flags are written to config.toml. --role operator creates only a key.
+In a directory with a restored key and network file, it writes only config.toml.
 
 For a new network, create the coordinators and operators first, without --network.
 Pass their ids to "init network", and copy its file into each coordinator's directory.`,
@@ -36,6 +37,9 @@ Pass their ids to "init network", and copy its file into each coordinator's dire
 			directory, key, settings := flags.path, identity.GenerateKey(), config.NewPeer(config.RoleServer)
 			if err := settings.ApplyOverrides(flags.getOverrides()); err != nil {
 				return markInvalidInput(err)
+			}
+			if identityPath == "" && networkPath == "" && settings.Role != roleOperator && lacksOnlySettings(directory) {
+				return completeDirectory(command, directory, settings)
 			}
 			if identityPath != "" {
 				var err error
@@ -63,6 +67,29 @@ Pass their ids to "init network", and copy its file into each coordinator's dire
 	command.Flags().StringVar(&identityPath, "identity", "", "`file` with an existing libp2p Ed25519 key: a Kubo config, PEM or protobuf")
 	command.AddCommand(newInitNetworkCommand())
 	return command
+}
+
+// lacksOnlySettings reports whether directory has a key and a network file, as from a backup, but no config.toml.
+func lacksOnlySettings(directory string) bool {
+	hasFile := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(directory, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return hasFile(config.KeyFileName) && hasFile(config.NetworkFileName) && !hasFile(config.PeerFileName)
+}
+
+// completeDirectory writes config.toml, and prints the id of the existing key. A coordinator may not found a network with it.
+func completeDirectory(command *cobra.Command, directory string, settings config.Peer) error {
+	key, err := config.LoadKey(filepath.Join(directory, config.KeyFileName))
+	_, addressErr := settings.GetAdvertisedAddress(settings.Listen)
+	if err := errors.Join(err, settings.Validate(), addressErr); err != nil {
+		return markInvalidInput(err)
+	}
+	if err := config.SavePeer(filepath.Join(directory, config.PeerFileName), settings); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), key.ID())
+	return err
 }
 
 func initDirectory(directory, networkPath string, key identity.Key, settings config.Peer) error {

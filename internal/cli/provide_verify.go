@@ -36,6 +36,11 @@ func (v *verifyCommand) run(command *cobra.Command, client *httpapi.Client, _ []
 	}
 	ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 	defer cancel()
+	// A restored catalog has withdrawn ids until it has been announced, and they count as missing.
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	output, progress := bufio.NewWriter(command.OutOrStdout()), io.Discard
 	if isTerminal(command.ErrOrStderr()) {
 		progress = command.ErrOrStderr()
@@ -59,7 +64,7 @@ func (v *verifyCommand) run(command *cobra.Command, client *httpapi.Client, _ []
 	for index := 0; index < len(audits) && !v.isJSON; index++ {
 		fmt.Fprintln(output, formatAudit(audits[index]))
 	}
-	return cmp.Or(err, output.Flush(), getAuditError(audits))
+	return cmp.Or(err, output.Flush(), getAuditError(audits, status.Provider.UnconfirmedCount))
 }
 
 func (v *verifyCommand) printID(output io.Writer, id *httpapi.AuditedID) error {
@@ -79,7 +84,7 @@ func formatAudit(audit node.KeyspaceAudit) string {
 }
 
 // getAuditError ignores the keyspaces whose writes are best effort.
-func getAuditError(audits []node.KeyspaceAudit) error {
+func getAuditError(audits []node.KeyspaceAudit, unconfirmedCount int) error {
 	failedCount, unknownCount := 0, 0
 	for _, audit := range audits {
 		if audit.IsRequired {
@@ -87,6 +92,8 @@ func getAuditError(audits []node.KeyspaceAudit) error {
 		}
 	}
 	switch {
+	case failedCount > 0 && unconfirmedCount > 0:
+		return newExitError(ExitNotFound, "%d sampled records are missing or thinly held, while the peer was still announcing %d ids; repeat the command once `provide status` shows none as unconfirmed", failedCount, unconfirmedCount)
 	case failedCount > 0:
 		return newExitError(ExitNotFound, "%d sampled records are missing or thinly held; see `provide status`, and provide those ids again", failedCount)
 	case unknownCount > 0:

@@ -16,10 +16,11 @@ const (
 
 // Drain returns once the accepted requests have finished, or at the end of ctx. The
 // caller must have closed the listener. Drain does not wait for lists and profiles,
-// whose callers decide how long they last. Admin requests may be refused afterwards.
+// whose callers decide how long they last, and it ends backups. Admin requests may be refused afterwards.
 //
 // http.Server.Shutdown is no substitute, since it drops the requests that it has not read.
 func (s *HTTPServer) Drain(ctx context.Context) {
+	defer s.api.markDrained()
 	s.api.isDraining.Store(true)
 	for s.api.connections.hasRecentIdleConnection(drainIdleTime) || s.api.drainedRequestCount.Load() > 0 {
 		select {

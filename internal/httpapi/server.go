@@ -124,6 +124,9 @@ type api struct {
 	provideRefusals, ipnsRefusals refusalLog
 	connections                   *connectionTable
 	isDraining                    atomic.Bool
+	// drained ends with Drain.
+	drained     context.Context
+	markDrained context.CancelFunc
 	// adminLock has a reader for each running admin request.
 	adminLock sync.RWMutex
 	// drainedRequestCount is the running requests that Drain waits for.
@@ -152,6 +155,7 @@ func NewCoordinatorServer(c Coordinator, config Config) *HTTPServer {
 }
 
 func (a *api) newServer() *HTTPServer {
+	a.drained, a.markDrained = context.WithCancel(context.Background())
 	mux := a.newMux(a.getRoutes())
 	mux.Handle(routingPath, a.newRoutingHandler())
 	mux.Handle("/", newUnknownPathHandler(mux))

@@ -25,6 +25,7 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/disk"
+	"github.com/wayfern/wayfern/internal/store/schema"
 )
 
 const (
@@ -41,19 +42,31 @@ var (
 	// ErrAllLapsed marks an old backup of a peer that has been stopped for a record lifetime.
 	ErrAllLapsed = fmt.Errorf("%w: none of its ids has a record any more, so withdrawn ids cannot be told from lapsed ones", ErrRestoreRefused)
 	// ErrRestoreUnchecked means that the network could not say which ids of an old backup are withdrawn.
-	ErrRestoreUnchecked = errors.New("the backup is too old to restore without the network")
+	ErrRestoreUnchecked = errors.New("the backup may be too old to restore without the network")
+	// ErrRestoreNeedsUpgrade means that the network refuses the lookups of this software for an old backup.
+	ErrRestoreNeedsUpgrade = fmt.Errorf("%w, which refuses the lookups of this software", ErrRestoreUnchecked)
 )
 
 // WriteBackup writes one state of the catalog to output, while the node runs. It returns the number of ids.
 func (n *Node) WriteBackup(ctx context.Context, output io.Writer) (idCount int, err error) {
-	n.reportedAddresses.mutex.Lock()
-	header := backup.Header{Network: n.network.ID, Provider: n.endpoint.ID, Time: time.Now().UnixMilli(), Addresses: n.reportedAddresses.list}
-	n.reportedAddresses.mutex.Unlock()
+	header := backup.Header{Network: n.network.ID, Provider: n.endpoint.ID, Time: time.Now().UnixMilli(), Addresses: n.reportedAddresses.getContentAddresses()}
+	if header.RecordLifetime, err = evaluate(ctx, &n.process, func() (time.Duration, error) { return n.live.RecordLifetime, nil }); err != nil {
+		return 0, err
+	}
 	err = n.readCatalog(ctx, func() (err error) {
 		idCount, err = backup.Write(checkedWriter{output, func() error { return cmp.Or(ctx.Err(), n.checkOpen()) }}, header, n.catalog)
 		return err
 	})
 	return idCount, err
+}
+
+// CheckBackup reads a whole backup, and returns its header and the number of its ids.
+func CheckBackup(input io.Reader) (header backup.Header, idCount int, err error) {
+	header, err = backup.Read(input, func(_ backup.Header, snapshot *bufio.Reader) (err error) {
+		idCount, err = schema.CountSnapshotItems(snapshot)
+		return err
+	})
+	return header, idCount, err
 }
 
 // checkedWriter fails with the error of check.
@@ -82,6 +95,8 @@ type RestoreResult struct {
 	BackupTime    time.Time `json:"backup_time"`
 	RestoredCount int       `json:"restored"`
 	OmittedCount  int       `json:"omitted"`
+	// HasContentAddress reports whether the backup or the settings have an address for the records.
+	HasContentAddress bool `json:"has_content_address"`
 }
 
 // RestoreCatalog creates the catalog of the stopped peer of c from a backup. It changes nothing unless it succeeds.
@@ -114,8 +129,12 @@ func RestoreCatalog(ctx context.Context, c Config, input io.Reader, options Rest
 		return result, err
 	}
 	if result.BackupTime = header.GetTime().UTC(); err == nil && !options.KeepsLapsed && catalog.GetCount() > 0 {
-		result.OmittedCount, err = omitLapsed(ctx, c, catalog, header.GetTime(), options.OnOmit)
+		result.OmittedCount, err = omitLapsed(ctx, c, catalog, header, options.OnOmit)
 	}
+	if len(c.Settings.ProviderAddresses) > 0 { // a saved copy would outlive a change of the setting
+		header.Addresses = nil
+	}
+	result.HasContentAddress = len(header.Addresses)+len(c.Settings.ProviderAddresses) > 0
 	if result.RestoredCount = catalog.GetCount(); err == nil {
 		err = cmp.Or(catalog.SetRestored(true), saveRestoredFiles(staging, header))
 	}
@@ -145,7 +164,7 @@ func saveRestoredFiles(directory string, header backup.Header) error {
 }
 
 // omitLapsed removes from catalog the ids that have no record of the peer of c, if holders may no longer have their withdrawals.
-func omitLapsed(ctx context.Context, c Config, catalog store.Catalog, backupTime time.Time, onOmit func(cid.Cid) error) (omittedCount int, err error) {
+func omitLapsed(ctx context.Context, c Config, catalog store.Catalog, header backup.Header, onOmit func(cid.Cid) error) (omittedCount int, err error) {
 	settings := config.NewPeer(config.RoleClient)
 	settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
 	reader, err := Start(Config{Network: c.Network, Settings: settings, Key: identity.GenerateKey(), Software: c.Software})
@@ -153,13 +172,13 @@ func omitLapsed(ctx context.Context, c Config, catalog store.Catalog, backupTime
 		return 0, err
 	}
 	defer reader.Close()
-	// The network may have a shorter lifetime than its file. A backup that is young by the file needs no network, though.
-	isYoung := func(lifetime time.Duration) bool { return time.Since(backupTime) < lifetime*3/4 }
 	joinContext, cancel := context.WithTimeout(ctx, restoreJoinTimeout)
 	defer cancel()
 	joinErr := reader.WaitUntilReady(joinContext)
-	lifetime, err := evaluate(ctx, &reader.process, func() (time.Duration, error) { return reader.live.RecordLifetime, nil })
-	if err != nil || isYoung(lifetime) {
+	isYoung, err := evaluate(ctx, &reader.process, func() (bool, error) {
+		return time.Since(header.GetTime()) < getWithdrawalLifetime(header, reader.live, joinErr == nil)*3/4, nil
+	})
+	if err != nil || isYoung {
 		return 0, err
 	}
 	if joinErr != nil {
@@ -184,6 +203,21 @@ func omitLapsed(ctx context.Context, c Config, catalog store.Catalog, backupTime
 	return len(lapsed), nil
 }
 
+// getWithdrawalLifetime returns how long after a backup holders have every later withdrawal, or 0 if that is unknown.
+// isCurrent says whether network has the latest revision, instead of the values of its file.
+//
+// The lifetime at the backup is that bound. A raised one does not extend earlier withdrawals, and after
+// a lowered one they last until Network.RetainedExpiry. The provider may have missed a revision, though.
+func getWithdrawalLifetime(header backup.Header, network *config.Network, isCurrent bool) time.Duration {
+	switch {
+	case header.RecordLifetime > 0 && isCurrent:
+		return min(header.RecordLifetime, network.RecordLifetime)
+	case isCurrent && network.Revision <= 1: // no parameter has ever changed
+		return network.RecordLifetime
+	}
+	return header.RecordLifetime
+}
+
 // findLapsed returns the ids of catalog whose complete list of providers lacks the peer of c.
 func findLapsed(ctx context.Context, reader *Node, c Config, catalog store.Catalog) (lapsed [][]byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -198,6 +232,8 @@ func findLapsed(ctx context.Context, reader *Node, c Config, catalog store.Catal
 		case slices.ContainsFunc(result.Providers, func(provider lookup.Provider) bool { return provider.ID == c.Key.ID() }):
 		case result.Outcome == lookup.NotFound || result.Outcome == lookup.Found && !result.IsPartial:
 			lapsed = append(lapsed, result.CID.Hash())
+		case result.Outcome == lookup.VersionRefused:
+			cancel(fmt.Errorf("%w: %s", ErrRestoreNeedsUpgrade, result.Reason))
 		case len(result.Providers) < MaxLimit:
 			cancel(fmt.Errorf("%w: a lookup gave no complete answer: %s %s", ErrRestoreUnchecked, result.Outcome, result.Reason))
 		}

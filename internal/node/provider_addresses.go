@@ -39,6 +39,8 @@ type reportedAddresses struct {
 	// files are saved in order. The second is in the catalog's directory, which is
 	// restored alone. There is none if the configuration fixes the addresses.
 	files []addressFile
+	// configured is provider_addresses.
+	configured addressList
 	// list is in use, unless it is empty.
 	list addressList
 	// lossTimes has, for addresses of list, when reports began to lack them.
@@ -118,10 +120,12 @@ func hasCatalog(c Config) bool {
 // loadProviderAddresses returns the configured addresses, or else the reported
 // ones, or else the default.
 func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
-	if len(c.Settings.ProviderAddresses) > 0 {
-		return c.Settings.EncodeProviderAddresses()
-	}
 	reported := &n.reportedAddresses
+	if len(c.Settings.ProviderAddresses) > 0 {
+		addresses, err := c.Settings.EncodeProviderAddresses()
+		reported.configured = addresses
+		return addresses, err
+	}
 	reported.files = []addressFile{
 		{state: openStateFile(c, addressesName), canSave: func() bool { return true }},
 		{state: openStateFile(c, catalogName, addressesName), canSave: func() bool { return c.DataDirectory != "" && hasCatalog(c) }},
@@ -144,14 +148,19 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 	return addresses, err
 }
 
+// getContentAddresses returns the configured or reported addresses, if any.
+func (r *reportedAddresses) getContentAddresses() addressList {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.configured) > 0 {
+		return r.configured
+	}
+	return r.list
+}
+
 // HasContentAddress reports whether the records have configured or reported
 // addresses, instead of the address of this peer's own socket.
-func (n *Node) HasContentAddress() bool {
-	reported := &n.reportedAddresses
-	reported.mutex.Lock()
-	defer reported.mutex.Unlock()
-	return len(reported.files) == 0 || len(reported.list) > 0
-}
+func (n *Node) HasContentAddress() bool { return len(n.reportedAddresses.getContentAddresses()) > 0 }
 
 // SetProviderAddresses puts the current addresses of the software that serves
 // the content into all of this peer's records. It does nothing if the

@@ -71,6 +71,19 @@ func (c *Catalog) LoadSnapshot(input *bufio.Reader) error {
 	}
 }
 
+// CountSnapshotItems reads a snapshot to its end, and returns the number of its items.
+func CountSnapshotItems(input *bufio.Reader) (itemCount int, err error) {
+	for {
+		row, err := readSnapshotRow(input)
+		if err != nil || row.Key == nil {
+			return itemCount, err
+		}
+		if table(row.Key[0]) == itemTable {
+			itemCount++
+		}
+	}
+}
+
 // readSnapshotRow returns a nil key at the end.
 func readSnapshotRow(input *bufio.Reader) (row kv.Mutation, err error) {
 	keySize, err := binary.ReadUvarint(input)
