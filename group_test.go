@@ -1,7 +1,6 @@
 package wayfern_test
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/ed25519"
 	"errors"
@@ -14,9 +13,8 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/wayfern/wayfern"
-	"github.com/wayfern/wayfern/internal/backup"
+	"github.com/wayfern/wayfern/internal/backup/backuptest"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
-	"github.com/wayfern/wayfern/internal/store/memory"
 )
 
 func provideInGroup(t *testing.T, peer *wayfern.Peer, name string, ids []cid.Cid) *wayfern.Group {
@@ -80,14 +78,7 @@ func TestReplacementsStayWithinTheirGroups(t *testing.T) {
 // ageBackup returns file as if it had been written a year earlier.
 func ageBackup(t *testing.T, file []byte) *bytes.Reader {
 	t.Helper()
-	catalog := memory.NewCatalog()
-	header, err := backup.Read(bytes.NewReader(file), func(_ backup.Header, snapshot *bufio.Reader) error { return catalog.LoadSnapshot(snapshot) })
-	header.Time = header.GetTime().AddDate(-1, 0, 0).UnixMilli()
-	var aged bytes.Buffer
-	if _, writeErr := backup.Write(&aged, header, catalog); err != nil || writeErr != nil {
-		t.Fatal(err, writeErr)
-	}
-	return bytes.NewReader(aged.Bytes())
+	return bytes.NewReader(backuptest.EditHeader(t, file, backuptest.BackdateByAYear))
 }
 
 func TestRestoreOfAnOldBackupOmitsIDsWithoutARecord(t *testing.T) {

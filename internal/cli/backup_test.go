@@ -1,8 +1,6 @@
 package cli_test
 
 import (
-	"bufio"
-	"bytes"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,12 +13,12 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/wayfern/wayfern/internal/backup"
+	"github.com/wayfern/wayfern/internal/backup/backuptest"
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/cli/migrationcli"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
-	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -94,21 +92,6 @@ func TestRunbookRestoresAProviderOnANewDisk(t *testing.T) {
 	}
 }
 
-// editBackup rewrites the header of the backup at path.
-func editBackup(t *testing.T, path string, edit func(*backup.Header)) {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	storetest.RequireNoError(t, err)
-	catalog := memory.NewCatalog()
-	header, err := backup.Read(bytes.NewReader(content), func(_ backup.Header, snapshot *bufio.Reader) error { return catalog.LoadSnapshot(snapshot) })
-	storetest.RequireNoError(t, err)
-	edit(&header)
-	var edited bytes.Buffer
-	_, err = backup.Write(&edited, header, catalog)
-	storetest.RequireNoError(t, err)
-	storetest.RequireNoError(t, os.WriteFile(path, edited.Bytes(), 0o600))
-}
-
 func TestRestoreJudgesABackupByTheLifetimeOfItsTime(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartForTest(t)
@@ -126,7 +109,7 @@ func TestRestoreJudgesABackupByTheLifetimeOfItsTime(t *testing.T) {
 	catalogPath := filepath.Join(directory, "catalog")
 	storetest.RequireNoError(t, os.RemoveAll(catalogPath))
 	// The network's lifetime of an hour has been raised from a minute.
-	editBackup(t, path, func(header *backup.Header) {
+	backuptest.EditFileHeader(t, path, func(header *backup.Header) {
 		if header.RecordLifetime != network.Config.RecordLifetime {
 			t.Errorf("the backup has the lifetime %s, expected %s", header.RecordLifetime, network.Config.RecordLifetime)
 		}
