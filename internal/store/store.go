@@ -31,7 +31,8 @@ type KeyQuotaError struct {
 func (e *KeyQuotaError) Error() string { return "a key is full: " + e.Cause.Error() }
 func (e *KeyQuotaError) Unwrap() error { return e.Cause }
 
-// Quota limits the store of one keyspace. Zero is no limit.
+// Quota limits the store of one keyspace. Zero is no limit. Withdrawn entries, and the
+// leases that withdrawals add, have room of their own on top. docs/storage.md has the rules.
 type Quota struct {
 	MaxEntries int
 	// MaxEntriesPerWriter binds neither CopyWriter nor RepairWriter.
@@ -81,8 +82,9 @@ type Records interface {
 	// Put adds the entries and leases of validated records, and more leases.
 	// An entry whose ID exists is left as it is. New entries count against
 	// the quota of writer; if they do not all fit, Put fails with ErrQuota and
-	// writes only the leases. If those do not fit, it writes nothing. It returns
-	// the number of new entries.
+	// writes only the leases. If those do not fit, it writes nothing but the leases with which
+	// RepairWriter replaces stored ones. It omits, without an error, the withdrawn entries of writer
+	// that do not fit. It returns the number of new entries.
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
 	// PutPage is Put without its hashing.
 	PutPage(writer identity.PeerID, page *Page) (int, error)
@@ -105,7 +107,7 @@ type Records interface {
 	// false if they exceed the buffer's capacity, the index is being changed, or the last call has failed.
 	PeekIndex(prefix keyspace.Prefix, buffer []IndexEntry) (entries []IndexEntry, isComplete bool)
 	// ScanOffsets visits the distinct offsets that have entries and a position under prefix, in ascending
-	// order. With a cutoff of 0 or more it omits those whose entries are all expired or withdrawn. Unless the
+	// order. With a cutoff of 0 or more it omits those whose entries are all expired. Unless the
 	// index is pending it uses only memory. visit must not call the store.
 	ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error
 	// ScanIndex visits what Scan would at the positions in keys whose offset is from first to last, inclusive,
@@ -140,7 +142,7 @@ type Records interface {
 	// It neither blocks Put for long nor removes what a concurrent Put renews.
 	Expire(cutoff int64) error
 	// IsIndexPending reports, without blocking, whether the store is still reading its rows after a start. ReadPages,
-	// ScanOffsets, the state and the filter work meanwhile. The other blocking methods wait, and PeekIndex returns false.
+	// ScanOffsets, FindWithdrawals, the state and the filter work meanwhile. The other blocking methods wait, and PeekIndex returns false.
 	IsIndexPending() bool
 	// GetFilter returns the key filter. Put merges each record's Deadline into it, in the same commit.
 	GetFilter() Filter

@@ -56,7 +56,8 @@ func countMembersIn(v *view.View, prefix keyspace.Prefix) (count int) {
 	return count
 }
 
-// estimateKeyCount extrapolates from the first keys under prefix that have a live record. It blocks.
+// estimateKeyCount extrapolates from the first keys under prefix that have an unexpired
+// entry. Withdrawn ones count, since each has a page in a reply. It blocks.
 func estimateKeyCount(records store.Records, prefix keyspace.Prefix, cutoff int64) (float64, error) {
 	count, share := 0, math.Ldexp(1, -prefix.Len())
 	err := records.ScanOffsets(prefix, cutoff, func(offset uint64) bool {

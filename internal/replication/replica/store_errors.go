@@ -53,10 +53,7 @@ func (rp *Replica) NewStoreFailure(err error) *wire.Failure {
 
 // IsFull reports whether the store has 99% of MaxEntries, or no room for the leases
 // of announces. Batches seldom fill the rest.
-func (rp *Replica) IsFull() bool {
-	limit := rp.Records.GetQuota().MaxEntries
-	return limit > 0 && rp.Records.GetCount() >= limit-limit/100 || rp.Records.IsLeaseQuotaFull()
-}
+func (rp *Replica) IsFull() bool { return rp.Records.GetQuotaRatio() >= 0.99 }
 
 // DescribeWriteError returns why the store has refused a write within a repair interval, or "".
 func (rp *Replica) DescribeWriteError() string {

@@ -86,6 +86,7 @@ func (t *leaseTable) adoptOrphans(number uint32, lease Lease) {
 	c, _, _ := t.seek(&row.group)
 	t.numbers.Delete(c)
 	row.Lease, t.orphanCount = lease, t.orphanCount-int(row.entryCount)
+	t.countWithdrawn(&row.group, int(row.entryCount))
 	c, hash, _ := t.seek(&row.group)
 	t.numbers.Insert(c, hash, number)
 }

@@ -59,6 +59,9 @@ type leaseTable struct {
 	freeNumbers []uint32
 	// orphanCount is the entries with NoLease.
 	orphanCount int
+	// withdrawnCount is the entries whose lease is a withdrawal, and withdrawnCounts has it for each provider with any.
+	withdrawnCount  int
+	withdrawnCounts map[record.ProviderKey]int
 	// releaseCount is how often a number has become free.
 	releaseCount uint64
 }
@@ -87,6 +90,7 @@ func (t *leaseTable) acquire(g *group, likelyNumber uint32) (number uint32) {
 	if t.rows[number].entryCount++; g.Location == LocationNone {
 		t.orphanCount++
 	}
+	t.countWithdrawn(g, 1)
 	return number
 }
 
@@ -114,6 +118,7 @@ func (t *leaseTable) release(number uint32) {
 	if row.Location == LocationNone {
 		t.orphanCount--
 	}
+	t.countWithdrawn(&row.group, -1)
 	if row.entryCount--; row.entryCount > 0 {
 		return
 	}

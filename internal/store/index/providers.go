@@ -36,7 +36,7 @@ type providerIndex struct {
 	large map[providerHash]*largeProvider
 }
 
-// largeProvider is used only by Apply.
+// largeProvider is changed only by Apply, which alone uses maxSerial.
 type largeProvider struct {
 	count int
 	// maxSerial is at least the highest serial of its entries. It is exact after a change of leases.
@@ -77,11 +77,7 @@ func (p *providerIndex) markLarge(hash providerHash, count int) {
 
 // unlistIfLarge drops the keys of a provider that has become large.
 func (p *providerIndex) unlistIfLarge(hash providerHash, entryCount int) {
-	count := 0
-	for keys := range p.keys.ScanChunks(p.keys.Seek(hash.newKey(0)), hash.newKey(math.MaxUint64)) {
-		count += len(keys)
-	}
-	if count >= getLargeThreshold(entryCount) {
+	if count := p.countKeys(hash); count >= getLargeThreshold(entryCount) {
 		p.keys.DeleteFunc(hash.newKey(0), hash.newKey(math.MaxUint64), func(uint64, *struct{}) bool { return true })
 		p.markLarge(hash, count)
 	}

@@ -12,6 +12,8 @@ const (
 	batchLength = 512
 	// maxExaminedCount does the same for a scan that selects few.
 	maxExaminedCount = 16 << 10
+	// maxSkippedCount bounds the entries that one call of SkipWithdrawn examines.
+	maxSkippedCount = 256 << 10
 )
 
 // FindLease returns the lease of the entries with the offset, the provider and the serial of key, if there is one.
@@ -58,17 +60,15 @@ func (x *Index) HasOrphans() bool {
 }
 
 // ScanOffsets visits the distinct offsets from first to last, inclusive, in ascending order. With a cutoff
-// of 0 or more it omits those whose entries are all expired or withdrawn. visit runs under the lock.
+// of 0 or more it omits those whose entries are all expired. visit runs under the lock.
 func (x *Index) ScanOffsets(first, last uint64, cutoff int64, visit func(offset uint64) bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for c := x.entries.Seek(first); c.IsValid() && c.GetKey() <= last; {
 		offset := c.GetKey()
-		if cutoff >= 0 {
-			if lease := &x.leases.rows[c.GetValue().groupNumber].Lease; lease.Expiry <= cutoff || lease.IsWithdrawal {
-				c = c.Next()
-				continue
-			}
+		if cutoff >= 0 && x.leases.rows[c.GetValue().groupNumber].Expiry <= cutoff {
+			c = c.Next()
+			continue
 		}
 		if !visit(offset) || offset == last {
 			return

@@ -8,9 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// maxWithdrawnScanCount is the withdrawn entries of a position after which a first page comes from its ranking.
-const maxWithdrawnScanCount = 256
-
 // pageBuffer is the records of one page, and the bytes of their keys and tags.
 type pageBuffer struct {
 	records []record.Record
@@ -68,8 +65,8 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 	// A seek past p.after continues its position.
 	hasPosition := len(lower) == entryKeySize+1 && lower[entryKeySize] == 0
 	copy(position[:], lower[1:])
-	for key, data := range p.Scan(lower, upper) {
-		id := parseEntryKey(key)
+	for row := range p.scanSkippingWithdrawn(lower, upper, p.skipWithdrawn) {
+		key, data, id, lease := row.key, row.data, row.id, row.lease
 		if hasPosition && !bytes.Equal(id[:positionSize], position[:]) && !p.finishPage(p.records, false) {
 			return nil
 		}
@@ -79,22 +76,19 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 				return append(appendEntryKey(nil, &last), 0)
 			}
 		}
-		lease := p.findLease(&id)
 		if lease == nil || lease.Expiry <= p.cutoff {
 			continue
 		}
 		if lease.IsWithdrawal {
-			if p.withdrawn.add(position, lease); p.after != nil || p.withdrawn.addedCount < maxWithdrawnScanCount {
-				continue
-			}
+			p.withdrawn.add(position, lease)
+			continue
 		}
-		if len(p.records) == p.pageSize || lease.IsWithdrawal {
-			page, hasMore := p.records, true
+		if len(p.records) == p.pageSize {
+			page := p.records
 			if p.after == nil {
 				page = p.rankings.getHighest(p.leaseReader, p.changeCount, position, p.pageSize, p.cutoff)
-				hasMore = len(page) == p.pageSize
 			}
-			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, hasMore || !lease.IsWithdrawal) {
+			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, true) {
 				return nil
 			}
 			return newPositionEnd(position)

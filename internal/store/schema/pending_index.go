@@ -98,7 +98,7 @@ func (l *leaseReader) scanRowOffsets(prefix keyspace.Prefix, cutoff int64, visit
 			continue
 		}
 		if cutoff >= 0 {
-			if lease := l.findLease(&id); lease == nil || lease.IsWithdrawal || lease.Expiry <= cutoff {
+			if lease := l.findLease(&id); lease == nil || lease.Expiry <= cutoff {
 				continue
 			}
 		}

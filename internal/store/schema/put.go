@@ -75,7 +75,11 @@ func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error)
 			edits = t.planLeaseEdits(edits, group)
 		}
 		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
-		if quotaErr = r.checkLeaseQuota(t, writer, edits, len(entries), len(added)); quotaErr != nil {
+		growth := t.measureLeaseGrowth(writer, edits)
+		if quotaErr = r.checkLeaseQuota(t, writer, growth, classifyWrite(writer, page.Leases, growth, len(entries), len(added))); quotaErr != nil {
+			for _, edit := range r.selectRepairableEdits(t, writer, edits) {
+				t.applyLeaseEdit(&edit)
+			}
 			return
 		}
 		for i := range edits {
@@ -91,27 +95,39 @@ func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error)
 
 // selectNewEntries returns the entries that are not stored. It fails if they give
 // a provider too many live entries of its own writing under one key.
+//
+// It omits the withdrawn entries of that provider for which their key or an entry quota has no room.
+// The withdrawal is stored without them, and hides each entry that arrives later.
 func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
 	added := make([]*pendingEntry, 0, len(entries))
+	isOwnWithdrawn := func(entry *pendingEntry) bool {
+		return entry.record.Lease.IsWithdrawal && entry.record.Lease.Provider == writer
+	}
 	var full store.KeyQuotaError
 	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
-		isOwn, previousCount := run[0].record.Entry.Claim.Provider == writer, len(added)
-		var ownIDs []entryID
-		position := run[0].record.Position
-		if t.mayHaveEntries(&run[0].id) {
-			added, run, ownIDs = t.skipStored(added, run)
+		first, previousCount := run[0], len(added)
+		var stored keyUsage
+		if t.mayHaveEntries(&first.id) {
+			added, run, stored = t.skipStored(added, run)
 		}
-		if added = append(added, run...); isOwn {
-			liveCount := 0
-			for _, entry := range added[previousCount:] {
-				if !entry.record.Lease.IsWithdrawal {
-					liveCount++
-				}
-			}
-			if err := checkLimit(liveCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return t.countLive(ownIDs) }); err != nil {
-				full.Positions, full.Cause = append(full.Positions, position), err
+		if added = append(added, run...); first.record.Entry.Claim.Provider != writer {
+			continue
+		}
+		liveCount := 0
+		for _, entry := range added[previousCount:] {
+			if !entry.record.Lease.IsWithdrawal {
+				liveCount++
 			}
 		}
+		if err := checkLimit(liveCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return stored.ownLiveCount }); err != nil {
+			full.Positions, full.Cause = append(full.Positions, first.record.Position), err
+		}
+		if stored.rowCount+len(added)-previousCount > maxWithdrawnScanCount {
+			added = added[:previousCount+len(slices.DeleteFunc(added[previousCount:], isOwnWithdrawn))]
+		}
+	}
+	if slices.ContainsFunc(added, isOwnWithdrawn) && t.checkEntryQuota(quota, writer, len(added)) != nil {
+		added = slices.DeleteFunc(added, isOwnWithdrawn)
 	}
 	if full.Cause != nil {
 		return added, new(full)
@@ -119,21 +135,35 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 	return added, nil
 }
 
+// keyUsage is what one provider has under one key.
+type keyUsage struct {
+	// rowCount is exact up to maxWithdrawnScanCount. ownLiveCount is the entries without a withdrawal that it has written itself.
+	rowCount, ownLiveCount int
+}
+
 // skipStored reads the stored entries with the position and the provider of run. It appends to added the new
-// entries of run up to the last of them. It also returns the rest of run, and those that the provider has written itself.
-func (t *transaction) skipStored(added, run []*pendingEntry) (_, rest []*pendingEntry, ownIDs []entryID) {
+// entries of run up to the last that it has read, and also returns the rest of run.
+func (t *transaction) skipStored(added, run []*pendingEntry) (_, rest []*pendingEntry, stored keyUsage) {
 	upper := entryTable.newKey(run[0].id[:serialOffset], maxKeySuffix[:9])
-	for key, data := range t.Scan(upper[:1+serialOffset], upper) {
-		for ; len(run) > 0 && bytes.Compare(run[0].id[:], key[1:]) <= 0; run = run[1:] {
-			if !bytes.Equal(run[0].id[:], key[1:]) {
+	skip := func(id entryID) []byte {
+		next := t.skipWithdrawn(id)
+		if len(run) > 0 && bytes.Compare(run[0].id[:], next[1:]) < 0 {
+			return appendEntryKey(nil, &run[0].id)
+		}
+		return next
+	}
+	for row := range t.scanSkippingWithdrawn(upper[:1+serialOffset], upper, skip) {
+		for ; len(run) > 0 && bytes.Compare(run[0].id[:], row.id[:]) <= 0; run = run[1:] {
+			if run[0].id != row.id {
 				added = append(added, run[0])
 			}
 		}
-		if value, _ := parseEntryValue(t.Reader, key, data); len(value.writer) == 0 {
-			ownIDs = append(ownIDs, parseEntryKey(key))
+		stored.rowCount++
+		if value, _ := parseEntryValue(t.Reader, row.key, row.data); len(value.writer) == 0 && (row.lease == nil || !row.lease.IsWithdrawal) {
+			stored.ownLiveCount++
 		}
 	}
-	return added, run, ownIDs
+	return added, run, stored
 }
 
 // writeEntries takes ascending entries, which a backend inserts fastest, after the lease edits.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -40,32 +41,45 @@ func compareRanks(a *record.Record, rank int64, claim record.ClaimID) int {
 
 // scan merges the records whose entryID starts with prefix and that expire after cutoff. It returns the number that it has read.
 func (k *ranking) scan(leases *leaseReader, prefix []byte, cutoff int64) (count int64) {
-	leases.scanEntries(entryTable.newKey(prefix), entryTable.newKey(prefix, maxKeySuffix), -1, func(id *entryID, lease *record.Lease, value entryValue) bool {
-		count++
+	for row := range leases.scanSkippingWithdrawn(entryTable.newKey(prefix), entryTable.newKey(prefix, maxKeySuffix), leases.skipWithdrawn) {
+		id, lease := &row.id, row.lease
+		if count++; lease == nil || lease.IsWithdrawal {
+			continue
+		}
 		claim := record.ClaimID{Provider: lease.Provider, Serial: id.getSerial()}
 		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareRanks(r, lease.GetRank(), claim) })
 		previousIndex := slices.IndexFunc(k.records, func(r *record.Record) bool { return r.Entry.Claim.ClaimID == claim })
-		if lease.IsWithdrawal {
-			k.isValid = k.isValid && previousIndex < 0
-			return true
-		}
 		if lease.Expiry <= cutoff {
 			k.skippedExpiry = max(k.skippedExpiry, lease.Expiry)
-			return true
+			continue
+		}
+		value, isValid := parseEntryValue(leases.Reader, row.key, row.data)
+		if !isValid {
+			break
 		}
 		if previousIndex >= 0 && !k.records[previousIndex].Lease.Outlasts(lease) {
 			if index > previousIndex { // the provider has restarted, so an unranked record may be higher now
 				k.isValid = false
-				return true
+				continue
 			}
 			k.records = slices.Delete(k.records, previousIndex, previousIndex+1)
 		} else if previousIndex >= 0 || index == record.MaxPageSize {
-			return true
+			continue
 		}
 		k.records = slices.Insert(k.records[:min(len(k.records), record.MaxPageSize-1)], index, value.newRetainedRecord(id, lease))
-		return true
-	})
+	}
 	return count
+}
+
+// hasWithdrawn reports whether a record of provider has been withdrawn since it was ranked.
+func (k *ranking) hasWithdrawn(leases *leaseReader, provider providerKey) bool {
+	return slices.ContainsFunc(k.records, func(r *record.Record) bool {
+		if record.NewProviderKey(r.Lease.Provider) != provider {
+			return false
+		}
+		lease := leases.findLease(new(newEntryID(r.Position, r.Entry.Claim.ClaimID)))
+		return lease != nil && lease.IsWithdrawal
+	})
 }
 
 func (k *ranking) hasExpired(cutoff int64) bool {
@@ -124,7 +138,7 @@ func (c *rankingCache) invalidate() {
 	c.firstLogged = c.changeCount
 }
 
-// getChanges returns the providers of the changes from first to below end.
+// getChanges returns the distinct providers of the changes from first to below end.
 func (c *rankingCache) getChanges(first, end uint64) (providers []providerKey, isLogged bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -134,7 +148,8 @@ func (c *rankingCache) getChanges(first, end uint64) (providers []providerKey, i
 	for ; first < end; first++ {
 		providers = append(providers, c.log[first%changeLogSize])
 	}
-	return providers, true
+	slices.SortFunc(providers, func(a, b providerKey) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(providers), true
 }
 
 func (c *rankingCache) getRanking(position keyspace.Position) *ranking {
@@ -173,6 +188,7 @@ func (c *rankingCache) getHighest(leases *leaseReader, changeCount uint64, posit
 		k.isValid, k.changeCount = isLogged && int64(len(providers)) < k.entryCount.Load(), changeCount
 		for index := 0; index < len(providers) && k.isValid; index++ {
 			k.scan(leases, slices.Concat(position[:], providers[index][:]), cutoff)
+			k.isValid = k.isValid && !k.hasWithdrawn(leases, providers[index])
 		}
 	}
 	if !k.isValid || k.hasExpired(cutoff) || k.skippedExpiry > cutoff {
