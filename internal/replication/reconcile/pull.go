@@ -99,6 +99,10 @@ func (p *pulledPage) nameSelected(r *round, received []*record.Lease) {
 
 // storePage verifies the claims of the records at the doubted indexes, and stores all but the invalid ones.
 func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulledPage)) {
+	if s.isStoreFull {
+		s.storeLeases(pulled, done)
+		return
+	}
 	validator, verified := s.NewCopyValidator(), doubted[:min(len(doubted), maxVerifiedCount)]
 	verify := func() {
 		records := make([]record.Record, len(verified))
@@ -118,7 +122,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 		writer = store.CopyWriter
 	}
 	var names []wire.EntryName
-	var lateDefect, lateLeaseDefect error
+	var lateDefect, lateLeaseDefect, refusal error
 	s.offload(func() (err error) {
 		verify()
 		valid, invalid := record.PartitionRecords(pulled.records, pulled.invalidIndexes)
@@ -133,13 +137,40 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 				return err
 			}
 		}
-		return s.PutCopies(writer, page, validator.Validator)
+		if err = s.PutCopies(writer, page, validator.Validator); s.purpose == wire.PurposeRepair && errors.Is(err, store.ErrQuota) {
+			refusal, err = err, nil
+		}
+		return err
 	}, func() {
-		s.traffic.RecordCount += int64(pulled.entryCount)
-		s.Outcome.PulledCount, s.defect = s.Outcome.PulledCount+max(len(pulled.records), len(pulled.leases)), cmp.Or(s.defect, lateDefect, lateLeaseDefect)
-		s.movedLeases.AddAll(slices.DeleteFunc(slices.Clone(pulled.symbols), func(symbol uint64) bool { return !isLeaseSymbol(symbol) }))
-		if s.proceed(s.noteInvalid(pulled, names)) {
+		if refusal != nil {
+			s.isStoreFull = true
+			s.NoteFailedWrite(refusal)
+		} else {
+			s.Outcome.PulledCount += max(len(pulled.records), len(pulled.leases))
+		}
+		s.defect = cmp.Or(s.defect, refusal, lateDefect, lateLeaseDefect)
+		if s.notePulled(pulled); s.proceed(s.noteInvalid(pulled, names)) {
 			done(pulled)
 		}
 	})
+}
+
+// storeLeases is storePage for a full store, whose entries still need their withdrawals and renewals.
+func (s *Session) storeLeases(pulled *pulledPage, done func(*pulledPage)) {
+	validator := s.NewCopyValidator()
+	s.offload(func() error {
+		leases, _ := validator.RemoveLateLeases(append(record.CollectLeases(pulled.records), pulled.leases...)) // the session fails anyway
+		if _, err := s.Records.Put(store.RepairWriter, nil, leases); !errors.Is(err, store.ErrQuota) {
+			return err
+		}
+		return nil
+	}, func() {
+		s.notePulled(pulled)
+		done(pulled)
+	})
+}
+
+func (s *Session) notePulled(pulled *pulledPage) {
+	s.traffic.RecordCount += int64(pulled.entryCount)
+	s.movedLeases.AddAll(slices.DeleteFunc(slices.Clone(pulled.symbols), func(symbol uint64) bool { return !isLeaseSymbol(symbol) }))
 }

@@ -83,6 +83,8 @@ type Session struct {
 	// needsPass means that a record may have been left out, so all keys are compared again. passCount counts that.
 	needsPass bool
 	passCount int
+	// isStoreFull means that a quota has refused a page of this repair, which then takes only leases, and fails at its end.
+	isStoreFull bool
 	// storing is the streamed page that is not durable yet, or nil.
 	storing *storingPage
 	// repeatCount is the ranges that were asked for again because a lease had changed.

@@ -69,3 +69,34 @@ func TestFullServersWithGapsHandOffTheirFormerKeys(t *testing.T) {
 	n.WaitUntilReady()
 	n.ExpectFound(contents, provider, n.OldClient)
 }
+
+func TestRepairBringsWithdrawalsToAFullStore(t *testing.T) {
+	const storedCount = 20
+	for name, quota := range map[string]store.Quota{"entries": {MaxEntries: storedCount}, "leases": {MaxLeaseBytes: 6000}} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 10, 0)
+			full, others := n.GetServers()[0], n.GetServers()[1:]
+			n.SetQuota(quota, full)
+			contents, providers := n.NewContents(storedCount), make([]*simulation.Node, storedCount)
+			for index, content := range contents {
+				providers[index] = n.Plant(content, n.GetServers())
+			}
+			for range 40 {
+				n.StoreAndExit(simtest.OldVersion, 1)
+			}
+			n.StoreAndExit(simtest.OldVersion, 10_000) // several pages
+			if count := full.Disk.Stores[simtest.OldVersion].GetCount(); count > 100 {
+				t.Fatalf("the full store has %d entries, expected at most 100", count)
+			}
+			for _, provider := range providers {
+				n.PlantWithdrawal(provider, others)
+			}
+			n.Run(2 * n.Config.RepairInterval)
+			for index, content := range contents {
+				if records := full.GetRecords(simtest.OldVersion, content); len(records) != 1 || !records[0].Lease.IsWithdrawal {
+					t.Errorf("the full store has %d records of content %d and no withdrawal, expected 1 withdrawn", len(records), index)
+				}
+			}
+		})
+	}
+}

@@ -40,3 +40,15 @@ func (n *Network) PutRecords(version keyspace.Version, writer identity.PeerID, r
 		}
 	}
 }
+
+// PlantWithdrawal writes a withdrawal of the record of PlantLease directly into the stores of holders, without its entry.
+func (n *Network) PlantWithdrawal(provider *simulation.Node, holders []*simulation.Node) {
+	n.T.Helper()
+	withdrawal := &record.Lease{Sequence: 1 << 20, Expiry: n.Now().Add(RecordLifetime).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, IsWithdrawal: true}
+	withdrawal.Sign(n.Config.ID, provider.Key)
+	for _, holder := range holders {
+		if _, err := holder.Disk.Stores[OldVersion].Put(provider.Key.ID(), nil, []*record.Lease{withdrawal}); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+}
