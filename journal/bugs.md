@@ -323,6 +323,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [317](bug-317-late-renewal-prevents-a-hold.md) | one late renewal keeps three simultaneous crashes from causing a hold | fixed |
 | [318](bug-318-silent-sources-use-all-retries.md) | retries of removed sources kept a lookup from seeing a closed gap | fixed |
 | [319](bug-319-status-requires-a-dropped-keyspace.md) | the status required v2 after a step back had dropped it | fixed |
-| [320](bug-320-false-lease-confirms-a-refusal.md) | a false lease confirms a refusal after a step back | open |
+| [320](bug-320-false-lease-confirms-a-refusal.md) | a false lease confirms a refusal after a step back | fixed |
 | [321](bug-321-unanswered-query-postpones-withdrawals.md) | one unanswered query postponed withdrawals | fixed |
 | [322](bug-322-short-lists-are-refused.md) | a list with a short timeout is refused in part during a coordinator outage | open |

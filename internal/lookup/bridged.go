@@ -81,7 +81,7 @@ func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
 		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt > 0 {
 			repliedCount, _ := direct.tracker.CountReplicas()
-			isWaiting := repliedCount < len(direct.replicas) || direct.isFetching() || direct.isAwaitingSources() || direct.isFollowingChange()
+			isWaiting := repliedCount < len(direct.replicas) || direct.isFetching() || direct.isAwaitingSources() || direct.isFollowingChange() || direct.isAwaitingChecks()
 			return repliedCount > 0 && (!isWaiting || l.attempt > walkAttempt)
 		}
 	}

@@ -194,6 +194,8 @@ func (b *bulkLookup) judgeKey(key *bulkKey, mayRepeat bool) {
 	switch {
 	case l.isRefused() || !l.isClockTrusted():
 		b.finishKey(key, nil)
+	case len(records) < b.limit && l.isProven(proof.Exhaustive) && l.isPartial(): // some checks of its claims have failed
+		b.finishKey(key, nil)
 	case len(records) >= b.limit || len(records) > 0 && l.isProven(proof.Exhaustive):
 		result := &Result{Outcome: Found, IsPartial: l.isPartial(), HopCount: 1}
 		for _, r := range records {

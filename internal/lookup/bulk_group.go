@@ -146,7 +146,7 @@ func (g *bulkGroup) readPages() {
 // startRound ends the group if there is no request.
 func (g *bulkGroup) startRound(requests []*bulkRequest, needsDigests bool) {
 	if len(requests) == 0 {
-		g.finish()
+		g.checkClaims()
 		return
 	}
 	round := &bulkRound{requestCount: len(requests), pendingCount: len(requests), timer: host.NewTimer(g.router, g.finishRound)}
@@ -256,6 +256,22 @@ func (g *bulkGroup) checkSignatures(network identity.NetworkID, now time.Time) {
 	visitPages(func(multihash []byte, page *record.Page) {
 		newCollector(network, multihash, &g.signatures).addPage(page, now, g.bulk.limit)
 	})
+}
+
+// checkClaims ends the group once no claim needs a further check.
+func (g *bulkGroup) checkClaims() {
+	pendingCount := 0
+	finishCheck := func() {
+		if pendingCount--; pendingCount == 0 {
+			g.checkClaims()
+		}
+	}
+	for _, s := range g.searches {
+		pendingCount += s.checkClaims(finishCheck)
+	}
+	if pendingCount == 0 {
+		g.finish()
+	}
 }
 
 func (g *bulkGroup) finish() {

@@ -22,6 +22,8 @@ type bulkSearch struct {
 	replicas []identity.Endpoint
 	// states has the indexes of tracker.
 	states []*proof.Server
+	// witnesses has those of replicas. It is nil while the key has no claim.
+	witnesses []*claimWitness
 	// fetched has the reads of pages that are not judged yet, and unjudged those of digests.
 	fetched, unjudged []bulkRead
 	// lastPage is the last that the lookup has got. Most replicas name the same.
@@ -121,16 +123,65 @@ func (s *bulkSearch) judgeRead(read *bulkRead, reply *routing.Reply, page *recor
 	}
 	judged := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: reply.Query.Prefix.Len(), Page: page}
 	s.tracker.AddRead(read.server, judged)
+	s.addWitnessPage(read.server.Endpoint, page)
 	s.needsNextPage = s.needsNextPage || judged.HasNextPage()
 }
 
-// settle replaces the search by its proof, if that is exhaustive under the newest view.
+func (s *bulkSearch) addWitnessPage(from identity.Endpoint, page *record.Page) {
+	if page == nil || len(page.Claims) == 0 {
+		return
+	}
+	if index := slices.Index(s.replicas, from); index >= 0 {
+		s.getWitnesses()[index].addPage(page)
+	}
+}
+
+func (s *bulkSearch) getWitnesses() []*claimWitness {
+	if s.witnesses == nil {
+		unused := make([]claimWitness, len(s.replicas))
+		s.witnesses = make([]*claimWitness, len(unused))
+		for index := range unused {
+			s.witnesses[index] = &unused[index]
+		}
+	}
+	return s.witnesses
+}
+
+// checkClaims settles what the pages can, and asks the replicas that have answered about the other claims. It returns
+// the number of requests, and runs done after each.
+func (s *bulkSearch) checkClaims(done func()) (requestCount int) {
+	l := s.lookup
+	if len(l.collector.records) == 0 || len(l.collector.records) >= l.options.Limit || !s.isExhaustive() {
+		return 0
+	}
+	tally := l.settleBy(s.getWitnesses())
+	unsettled := l.listUnsettledClaims()
+	if len(unsettled) == 0 || !s.group.bulk.canSend(l, s.group.version) {
+		return 0
+	}
+	for index, witness := range s.witnesses {
+		if !s.tracker.HasAnswered(s.states[s.tracker.AddServer(s.replicas[index])]) {
+			continue
+		}
+		for claims := range slices.Chunk(witness.selectUnasked(unsettled, tally, index), wire.MaxCheckedClaimCount) {
+			s.checkWithdrawals(s.replicas[index], witness, claims, done)
+			requestCount++
+		}
+	}
+	return requestCount
+}
+
+// isExhaustive reports whether the reads are an exhaustive proof under the newest view.
+func (s *bulkSearch) isExhaustive() bool {
+	newest := s.router.Directory.FindView(s.group.version, s.position)
+	isPageMissing := len(s.unjudged) > 0 || s.hasUnusablePage || s.needsNextPage
+	return newest != nil && newest.Epoch == s.view.Epoch && s.tracker.GetLevel(isPageMissing) == proof.Exhaustive
+}
+
+// settle replaces the search by its proof, if that is exhaustive.
 func (s *bulkSearch) settle() {
 	l, g := s.lookup, s.group
-	l.dropExpired()
-	newest := s.router.Directory.FindView(g.version, s.position)
-	isPageMissing := len(s.unjudged) > 0 || s.hasUnusablePage || s.needsNextPage
-	if newest == nil || newest.Epoch != s.view.Epoch || s.tracker.GetLevel(isPageMissing) != proof.Exhaustive {
+	if l.dropExpired(); !s.isExhaustive() {
 		return
 	}
 	l.searches[g.version] = &settledSearch{&l.freshness, proof.Answer{SendTime: g.startTime, PolicySequence: s.router.Directory.GetPolicy().Sequence, Keyspace: g.version}}

@@ -89,6 +89,9 @@ func (s *delegatedSearch) start() {
 					traced.Reason = "the bridge has no absence quorum under the reader's policy"
 				}
 			}
+			if isExhaustive {
+				s.settlePages(reply)
+			}
 			if isExhaustive && delegation == s.delegation {
 				s.answers = append(s.answers, proof.Answer{SendTime: sendTime, PolicySequence: reply.Context.PolicySequence, Keyspace: s.version})
 			}
@@ -128,6 +131,19 @@ func (s *delegatedSearch) addPages(reply *wire.DelegatedReadReply, traced *Trace
 		}
 	}
 	return isUsable
+}
+
+// settlePages takes an exhaustive reply, whose claims the bridge has settled.
+func (s *delegatedSearch) settlePages(reply *wire.DelegatedReadReply) {
+	pages := wire.Pages{&reply.Page}
+	if reply.MorePages != nil {
+		pages = append(pages, *reply.MorePages...)
+	}
+	for _, page := range pages {
+		for i := range page.Claims {
+			s.lookup.markSettled(page.Claims[i].ClaimID)
+		}
+	}
 }
 
 // recordPartialAnswer backs off after each round of bridges without a quorum. Each of

@@ -110,6 +110,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		return
 	}
 	state.received, state.receiveTime, state.lastReply.isLeased = &reply.Context, s.router.Uptime(), reply.IsLeased
+	state.witness.addPage(page)
 	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
 	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: getReadPrefixLength(reply), Page: page}
 	if previous != nil {

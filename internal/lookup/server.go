@@ -38,6 +38,7 @@ type server struct {
 	received    *wire.Context
 	receiveTime time.Duration
 	lastReply   replySummary
+	witness     claimWitness
 	// sourceRound is that in which it has been asked as a source, or zero.
 	sourceRound     sourceRound
 	minPrefixLength int

@@ -59,6 +59,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.RunWhenIndexed(func() { holder.Audit(caller.ID, request, send) })
 		}
+	case *wire.WithdrawalCheck:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.CheckWithdrawals(request, send)
+		}
 	case *wire.Spread:
 		if holder := p.acceptContext(&wire.Context{Keyspace: request.Keyspace}, send); holder != nil {
 			holder.Spread(caller.ID, request, send)

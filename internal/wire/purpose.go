@@ -37,7 +37,7 @@ func GetPurpose(request Message) Purpose {
 		purpose = request.Purpose
 	case *Reconcile:
 		purpose = request.Purpose
-	case *DelegatedRead:
+	case *DelegatedRead, *WithdrawalCheck:
 		purpose = PurposeRead
 	case *Convert:
 		purpose = PurposeBridge

@@ -82,6 +82,8 @@ var messageTypes = [...]Message{
 	85: (*OldPeers)(nil),
 	90: (*Audit)(nil),
 	91: (*AuditReply)(nil),
+	92: (*WithdrawalCheck)(nil),
+	93: (*WithdrawalCheckReply)(nil),
 }
 
 var typeNumbers = func() map[reflect.Type]int {
@@ -133,7 +135,7 @@ func IsAuthenticated(request Message) bool {
 	switch request := request.(type) {
 	case *Intent:
 		return !request.IsAnonymous
-	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetHealth, *Relay, *Ping:
+	case *Query, *DelegatedRead, *WithdrawalCheck, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetHealth, *Relay, *Ping:
 		return false
 	}
 	return true

@@ -254,7 +254,7 @@ func TestOnlyReadsAndMarkedIntentsAreAnonymous(t *testing.T) {
 	if !IsAuthenticated(&Intent{}) || IsAuthenticated(&Intent{IsAnonymous: true}) {
 		t.Error("expected an Intent to be anonymous exactly if it has IsAnonymous")
 	}
-	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "GetServers", "GetHealth", "Relay", "Ping"}) {
+	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "GetServers", "GetHealth", "Relay", "Ping", "WithdrawalCheck"}) {
 		t.Fatalf("the anonymous requests are %v", names)
 	}
 }

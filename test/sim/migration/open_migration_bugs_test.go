@@ -68,9 +68,5 @@ func TestFalseLeaseCausesNoRefusalAfterAStepBack(t *testing.T) {
 	n.Partition([]*simulation.Node{faultyServer, n.OldClient})
 	n.MustExecute(policy.CommandStepBack)
 	n.WaitForReportedPhase(migration.PreferNew)
-	knownbug.ExpectFailure(t, 320, func(t testing.TB) {
-		if result := n.OldClient.Find(content); result.Outcome == lookup.VersionRefused {
-			t.Errorf("the lookup ended %s, expected %s or %s", result.Outcome, lookup.Unavailable, lookup.Found)
-		}
-	})
+	n.ExpectOutcome(n.OldClient, content, lookup.Unavailable, lookup.Found)
 }
