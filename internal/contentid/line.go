@@ -53,7 +53,11 @@ func isComment(line string, header *table) bool {
 		return !containsCID(comment)
 	}
 	cells := splitRow(line, header.delimiter)
-	return header.cidIndex == 0 && strings.HasPrefix(line, "#") || len(cells) < 2 || !slices.ContainsFunc(cells[1:], containsCID)
+	if header.cidIndex == 0 && strings.HasPrefix(line, "#") || len(cells) < 2 {
+		return true
+	}
+	hasCIDCell := len(cells) == header.columnCount && strings.TrimSpace(cells[header.cidIndex]) != "" && !strings.HasPrefix(line, "# ")
+	return !hasCIDCell && !slices.ContainsFunc(cells[1:], containsCID)
 }
 
 // table is the layout of a CSV or TSV list.

@@ -18,6 +18,8 @@ func TestRowThatStartsWithANumberSignIsNeverSkippedSilently(t *testing.T) {
 		"size\tname\tcid\n\t#1\t" + cidV1:               {1, 0},
 		"#,name,cid\n1,a," + cidV1:                      {1, 0},
 		"name,cid\n#1," + cidV1:                         {0, 1},
+		"name,cid\n#1,nonsense":                         {0, 1},
+		"name,cid\n\"#1\",nonsense":                     {0, 1},
 		"name,cid\n# old," + cidV1:                      {0, 1},
 		"\"#1\"," + cidV1:                               {0, 1},
 		"name,cid\n# a comment, with a comma\n,\n":      {0, 0},
