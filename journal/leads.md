@@ -10,7 +10,7 @@ Models that tested the system left these suspicions, and another model tried to 
 
 **With injected errors.** `TestRepeatedIOErrorsAreNeverClassifiedAsDamage` combines failed reads, partial writes and losses of power over 12 starts. A run of 3,000 seeds found [bug 244](bug-244-compaction-after-a-failed-open.md), and after its fix neither damage nor a lost row.
 
-**Not shown on a real file system.** An earlier version of that test also let the database create its parent directory, and 26 of its 3,000 seeds lost rows. Pebble syncs the ancestors only up to the first that exists, so a first start that fails after `mkdir` leaves the parent's entry unsynced. A process does not sync the entry of a data directory that it creates, either. This matters only on a file system where a later `fsync` inside a new directory does not make that directory durable.
+An earlier version of that test also found [bug 390](bug-390-unsynced-data-directory.md).
 
 ## Slow proofs of absence in upgrade waves
 

@@ -14,7 +14,7 @@ const inheritedDescriptor = 3
 // openAPIListener returns the TCP socket that the process has inherited by socket activation,
 // or else listens on address. An inherited socket queues connections during a restart.
 func openAPIListener(address string) (net.Listener, error) {
-	if os.Getenv("LISTEN_PID") != strconv.Itoa(os.Getpid()) {
+	if !hasInheritedSocket() {
 		return net.Listen("tcp", address)
 	}
 	if count := os.Getenv("LISTEN_FDS"); count != "1" {
@@ -31,3 +31,5 @@ func openAPIListener(address string) (net.Listener, error) {
 	}
 	return listener, nil
 }
+
+func hasInheritedSocket() bool { return os.Getenv("LISTEN_PID") == strconv.Itoa(os.Getpid()) }

@@ -44,6 +44,8 @@ type daemon struct {
 	api     httpapi.Config
 	// stopRequested is closed when the API has handled a stop request.
 	stopRequested <-chan struct{}
+	// storeDamaged is nil on a coordinator.
+	storeDamaged <-chan struct{}
 }
 
 func newServeCommand(program Program) *cobra.Command {
@@ -78,7 +80,12 @@ With --network-file, the data directory may be empty, and gets a random key unle
 		if d.settings.Role == config.RoleCoordinator {
 			return d.runCoordinator(command.Context())
 		}
-		return d.runPeer(command.Context())
+		for {
+			// The socket of a service manager is closed by now, so that restarts the process.
+			if err := d.runPeer(command.Context()); !errors.Is(err, errStoreDamaged) || hasInheritedSocket() {
+				return err
+			}
+		}
 	}
 	return command
 }
@@ -98,7 +105,12 @@ func logHangups(logger *slog.Logger) (stop func()) {
 	}
 }
 
+// errStoreDamaged ends a run of a peer, whose next start repairs the store.
+var errStoreDamaged = errors.New("a record store is damaged")
+
 func (d *daemon) runPeer(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if workqueue.RelaxMonitor(); d.settings.Role == config.RoleServer {
 		heap.Limit(ctx)
 		heap.ReleaseStartupMemory(ctx)
@@ -128,6 +140,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 		d.api.Upstreams = upstream.NewRouters(upstreamURLs, time.Duration(d.settings.UpstreamTimeout), n.Registry())
 		defer d.api.Upstreams.Close()
 	}
+	d.storeDamaged = n.Damaged()
 	d.api.SpoolDirectory = d.path
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
 	connectorContext, stopConnector := context.WithCancel(ctx)
@@ -201,6 +214,9 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 		d.logger.Info("stopping; a second signal exits at once")
 		handOff()
 	case <-d.stopRequested:
+	case <-d.storeDamaged:
+		d.logger.Error("a record store is damaged; restarting to repair it")
+		err = errStoreDamaged
 	case err = <-serveErrors:
 	}
 	_, _ = listener.Close(), <-serveErrors // Serve returns after its last accepted connection is registered

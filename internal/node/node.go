@@ -68,12 +68,14 @@ type Node struct {
 	inputs    inputBuffers
 	// addressWithdrawalCount is as in GetAddressWithdrawalCount.
 	addressWithdrawalCount atomic.Uint64
+	damage                 damageSignal
 }
 
 // Start opens the data directory and the socket, and begins to join the network.
 // It does not wait until the node is ready.
 func Start(c Config) (*Node, error) {
 	n := &Node{process: process{hooks: c.Hooks}}
+	n.damage.channel = make(chan struct{})
 	if err := n.start(c); err != nil {
 		return nil, n.abortStart(err, c.Conn, c.OutboundConn)
 	}
@@ -167,6 +169,7 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 			continue
 		}
 		n.resources = append(n.resources, stores[i])
+		go n.watchDamage(stores[i])
 		if peerConfig.Stores[scheme.Version()] = stores[i]; stores[i].IsIntact() {
 			peerConfig.IntactStores |= keyspace.NewVersions(scheme.Version())
 		}

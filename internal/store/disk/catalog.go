@@ -74,7 +74,7 @@ func flagRestoredCatalog(database *reopeningDatabase, isSalvaged bool) error {
 }
 
 func addRemedy(err error, fileSystem vfs.FS, directory string) error {
-	if !errors.Is(err, ErrDamaged) {
+	if err = classifyBadBlock(fileSystem, err); !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	return fmt.Errorf("%w; restore %s from a backup, or delete it and provide every CID again; to start with the CIDs that are still readable, delete %s",

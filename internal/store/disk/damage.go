@@ -34,18 +34,33 @@ func classifyOpenError(err error) error {
 	return err
 }
 
-// OpenOrReplace is for a database that its replicas can restore. If open fails
-// with ErrDamaged, it renames directory to NAME.damaged, in place of an earlier
-// one, passes the cause to onDamage, and calls open again.
+// classifyBadBlock adds ErrDamaged to the error of a bad block.
+func classifyBadBlock(fileSystem vfs.FS, err error) error {
+	if !errors.Is(err, ErrDamaged) && isBadBlock(fileSystem, err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// OpenOrReplace is for a database that its replicas can restore. If open fails with
+// ErrDamaged or at a bad block, it renames directory to NAME.damaged, in place of an
+// earlier one, passes the cause to onDamage, and calls open again.
 func OpenOrReplace[T any](fileSystem vfs.FS, directory string, onDamage func(error), open func() (T, error)) (T, error) {
+	return openOrMove(fileSystem, directory, damagedSuffix, func(damage error) {
+		onDamage(fmt.Errorf("%w; moved it to %s, which may be deleted", damage, directory+damagedSuffix))
+	}, open)
+}
+
+// openOrMove is OpenOrReplace with the new name directory+suffix.
+func openOrMove[T any](fileSystem vfs.FS, directory, suffix string, onDamage func(error), open func() (T, error)) (T, error) {
 	opened, damage := open()
-	if !errors.Is(damage, ErrDamaged) {
+	if damage = classifyBadBlock(fileSystem, damage); !errors.Is(damage, ErrDamaged) {
 		return opened, damage
 	}
-	if err := moveDamagedDirectory(fileSystem, directory); err != nil {
+	if err := ReplaceDirectory(fileSystem, directory, directory+suffix); err != nil {
 		return opened, errors.Join(damage, err)
 	}
-	onDamage(fmt.Errorf("%w; moved it to %s, which may be deleted", damage, directory+damagedSuffix))
+	onDamage(damage)
 	return open()
 }
 

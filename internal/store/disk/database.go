@@ -28,6 +28,8 @@ type database struct {
 	mergeGate *mergeGate
 	// deletedCount is the rows deleted since opening or the last reclaim.
 	deletedCount atomic.Int64
+	// reservedSize is the free space that deletions must leave; see reserveSpace.
+	reservedSize atomic.Uint64
 	// transactions counts the calls that Close waits for.
 	transactions sync.WaitGroup
 
@@ -40,6 +42,8 @@ type database struct {
 	updateNumber uint64
 	// openedNumber is that of the last update that the files had when they were opened, or 0 if they lacked an earlier one.
 	openedNumber uint64
+	// hadWatermark is false until one opening of the files has succeeded.
+	hadWatermark bool
 	// repair is added to the first update, which it makes non-empty.
 	repair kv.Batch
 
@@ -71,6 +75,8 @@ type databaseConfig struct {
 	volatileWatermark *volatileWatermark
 	// mergesForReads compacts the database once its sorted runs have cost reads as much. It also installs a mergeGate.
 	mergesForReads bool
+	// onCorruption, if set, follows a read that has found a corrupt table. A bad block then counts as one.
+	onCorruption func()
 	// onTruncation, if set, lets a database that has lost only its latest updates
 	// open. It gets the cause, and adds the mutations that must become durable before
 	// the loss is forgotten.
@@ -80,13 +86,16 @@ type databaseConfig struct {
 // openDatabase fails with ErrDamaged unless the files have the update with
 // durableNumber, which may be 0, and that of their watermark.
 func openDatabase(config databaseConfig, durableNumber uint64) (*database, error) {
-	d := &database{config: config, failure: &failure{}, watermark: &watermark{}, latestCommit: make(chan struct{})}
+	d := &database{config: config, failure: &failure{}, watermark: &watermark{onCorruption: config.onCorruption}, latestCommit: make(chan struct{})}
 	close(d.latestCommit)
 	if err := d.openFiles(config, durableNumber); err != nil {
 		return nil, classifyOpenError(d.describeError(err))
 	}
 	d.durable = d.newSnapshot()
 	err := schema.UpgradeFormat(d, config.content, cmp.Or(config.formatVersion, schema.FormatVersion)) // an update, so it applies d.repair
+	if err == nil && !d.hadWatermark {
+		err = d.describeError(syncAncestors(config.fileSystem, config.directory))
+	}
 	if err == nil {
 		_ = d.watermark.raise(d.updateNumber) // it has no file yet
 		err = d.describeError(d.watermark.open(config.fileSystem, config.directory))
@@ -101,6 +110,7 @@ func openDatabase(config databaseConfig, durableNumber uint64) (*database, error
 
 func (d *database) openFiles(config databaseConfig, durableNumber uint64) error {
 	savedNumber, err := readWatermark(config.fileSystem, config.directory)
+	d.hadWatermark = savedNumber > 0
 	if durableNumber = max(durableNumber, savedNumber); err == nil && durableNumber > 0 {
 		err = verifyFiles(config, durableNumber)
 	}
@@ -110,6 +120,12 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 		return err
 	}
 	options := newOptions(config.fileSystem, d.failure, d.watermark, config.tune)
+	options.EventListener.BackgroundError = func(err error) {
+		if d.failure.get() == nil && isReadError(err) {
+			go d.checkBadBlock(err) // Pebble holds its lock
+		}
+		d.failure.set(err)
+	}
 	if d.split = options.Comparer.Split; config.mergesForReads {
 		d.mergeGate = installMergeGate(d, options)
 	}
@@ -173,7 +189,17 @@ func (d *database) runTransaction(run func() error) error {
 	d.transactions.Add(1)
 	d.mutex.Unlock()
 	defer d.transactions.Done()
-	return d.describeError(run())
+	err := run()
+	d.checkBadBlock(err)
+	return d.describeError(err)
+}
+
+// checkBadBlock fails the database as corrupt if err is that of a bad block.
+func (d *database) checkBadBlock(err error) {
+	if d.config.onCorruption != nil && isReadError(err) && isBadBlock(d.config.fileSystem, err) {
+		d.failure.set(fmt.Errorf("%w: %w", ErrDamaged, err))
+		d.watermark.markCorrupt()
+	}
 }
 
 func (d *database) View(read func(kv.Reader)) error {
@@ -220,10 +246,18 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	if mutations = append(mutations, d.repair...); len(mutations) == 0 {
 		return func() { <-previousCommit }, nil
 	}
+	mutations, ranges, err := d.fitDeletions(mutations)
+	if err != nil {
+		return nil, err
+	}
 	mutations.Set(schema.NewUpdateKey(number), nil)
 	batch := d.pebble.NewBatchWithSize(getEncodedSize(mutations))
 	// Unlike a plain tombstone, this one vanishes together with its row in a flush.
 	err = batch.SingleDelete(schema.NewUpdateKey(d.updateNumber), nil)
+	for _, deleted := range ranges {
+		err = cmp.Or(err, batch.DeleteRange(deleted.start, deleted.end, nil))
+		d.deletedCount.Add(int64(deleted.rowCount))
+	}
 	for _, mutation := range mutations {
 		if mutation.IsDeletion {
 			err = cmp.Or(err, batch.Delete(mutation.Key, nil))

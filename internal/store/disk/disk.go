@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +43,7 @@ type Records struct {
 	// stopBuild ends the build of the index.
 	stopBuild context.CancelFunc
 	isIntact  bool
+	damaged   chan struct{}
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged,
@@ -55,8 +58,8 @@ func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, qu
 }
 
 // RecoverRecords is OpenRecordsOn, except that a damaged or restored store opens without its
-// state, which makes its server a new incarnation. It keeps its records unless more than the
-// latest updates are lost. onDamage gets the cause. A large store returns while its index is pending.
+// state, which makes its server a new incarnation. It keeps the records that are
+// readable. onDamage gets the cause. A large store returns while its index is pending.
 func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
 	return ResumeRecords(fileSystem, directory, "", scheme, quota, onDamage)
 }
@@ -69,13 +72,22 @@ func ResumeRecords(fileSystem vfs.FS, directory, volatileDirectory string, schem
 		onDamage(cause)
 		schema.DeleteState(repair)
 	}
-	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota, minDeferredCount, onDamage) })
+	return openOrMove(fileSystem, directory, salvagingSuffix, func(damage error) {
+		onDamage(fmt.Errorf("%w; keeping the readable records, and moving the other files to %s, which may be deleted", damage, directory+damagedSuffix))
+	}, func() (*Records, error) {
+		if err := salvageRecords(config, scheme, onDamage); err != nil {
+			return nil, err
+		}
+		return openRecords(config, scheme, quota, minDeferredCount, onDamage)
+	})
 }
 
 func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, minDeferredCount int, onRestore func(error)) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
 	config.formatVersion, config.mergesForReads = schema.RecordsFormatVersion, true
 	config.hasLazyWatermark = true // a server verifies its store after an unclean start
+	damaged := make(chan struct{})
+	config.onCorruption = sync.OnceFunc(func() { close(damaged) })
 	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err
@@ -103,19 +115,19 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 		err = records.BuildIndex(ctx, nil)
 	default:
 		go func() { // later calls return the error
-			_ = records.BuildIndex(ctx, func(err error) bool { return waitForReopening(ctx, err) })
+			_ = records.BuildIndex(ctx, func(err error) bool { return database.waitForRetry(ctx, err) })
 		}()
 	}
 	if err != nil {
 		stopBuild()
 		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
-	return &Records{Records: records, database: database, stopBuild: stopBuild, isIntact: isIntact}, nil
+	return &Records{Records: records, database: database, stopBuild: stopBuild, isIntact: isIntact, damaged: damaged}, nil
 }
 
-// waitForReopening reports whether the database may recover from err, and then returns when it may have.
-func waitForReopening(ctx context.Context, err error) bool {
-	if !isTransient(err) {
+// waitForRetry reports whether the database may recover from err, and then returns when it may have.
+func (r *reopeningDatabase) waitForRetry(ctx context.Context, err error) bool {
+	if !isTransient(err) && (!errors.Is(err, syscall.EIO) || r.getFailure() != nil) {
 		return false
 	}
 	select {
@@ -129,6 +141,10 @@ func waitForReopening(ctx context.Context, err error) bool {
 // IsIntact reports whether the store was opened with every update that its last process has confirmed, and
 // that process has saved a state. If it is false, the files may be a snapshot.
 func (r *Records) IsIntact() bool { return r.isIntact }
+
+// Damaged returns a channel that is closed once a read has found a corrupt table or a bad block.
+// Every call then fails, and the next RecoverRecords keeps the readable records.
+func (r *Records) Damaged() <-chan struct{} { return r.damaged }
 
 // SaveState implements store.State. A server calls it before each renewal of its lease, so the
 // marker advances here, and not in the far more frequent writes of records.

@@ -1,11 +1,15 @@
 package disk
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/schema"
 )
 
 const (
@@ -75,10 +79,17 @@ func (g *mergeGate) allowsMerge() bool {
 	return false
 }
 
-// hasSpaceFor is true if the free space is unknown.
+// getMergeSpace returns the free space that a compaction with outputSize needs.
+func getMergeSpace(outputSize uint64) uint64 { return outputSize + min(outputSize, maxMergeMargin) }
+
 func (g *mergeGate) hasSpaceFor(outputSize uint64) bool {
+	return g.hasFreeSpace(getMergeSpace(outputSize))
+}
+
+// hasFreeSpace is true if the free space is unknown.
+func (g *mergeGate) hasFreeSpace(size uint64) bool {
 	usage, err := g.database.config.fileSystem.GetDiskUsage(g.database.config.directory)
-	return err != nil || usage.AvailBytes >= outputSize+uint64(runningMergeSize.Load())+min(outputSize, maxMergeMargin)
+	return err != nil || usage.AvailBytes >= size+uint64(runningMergeSize.Load())
 }
 
 func (g *mergeGate) scheduleCheck(delay time.Duration) {
@@ -97,7 +108,7 @@ func (g *mergeGate) checkSpace() error {
 	g.timer = nil
 	g.mutex.Unlock()
 	levels, err := g.database.pebble.SSTables(pebble.WithProperties())
-	if err != nil || !g.hasSpaceFor(min(estimateLiveSize(levels), maxMergeSize)) {
+	if err != nil || !g.hasSpaceFor(min(g.database.estimateLiveSize(levels), maxMergeSize)) {
 		g.scheduleCheck(mergeRetryInterval)
 		return err
 	}
@@ -109,13 +120,18 @@ func (g *mergeGate) checkSpace() error {
 
 // estimateLiveSize returns the size of the tables after a full compaction. It discounts the deleted rows,
 // so that a store on a nearly full disk can still free the space of its expired entries.
-func estimateLiveSize(levels [][]pebble.SSTableInfo) uint64 {
-	var size, rowCount, deletionCount uint64
-	for _, tables := range levels {
-		for i := range tables {
-			properties := tables[i].Properties
-			size, rowCount, deletionCount = size+tables[i].Size, rowCount+properties.NumEntries-properties.NumDeletions, deletionCount+properties.NumDeletions
+func (d *database) estimateLiveSize(levels [][]pebble.SSTableInfo) uint64 {
+	var size, rowCount, deletionCount, maxLiveCount uint64
+	for _, table := range slices.Concat(levels...) {
+		setCount := table.Properties.NumEntries - table.Properties.NumDeletions
+		size, rowCount, deletionCount = size+table.Size, rowCount+setCount, deletionCount+table.Properties.NumDeletions
+		if !schema.IsEntryKey(table.Smallest.UserKey) {
+			maxLiveCount += setCount
 		}
 	}
-	return uint64(float64(size) * float64(rowCount-min(rowCount, deletionCount)) / float64(max(rowCount, 1)))
+	// A deleted range counts as one deletion, so only the counter shows how many entries are left.
+	if _, err := runReader(d.pebble, d.split, 0, func(reader kv.Reader) { maxLiveCount += schema.ReadCount(reader) }); err != nil {
+		maxLiveCount = rowCount
+	}
+	return uint64(float64(size) * float64(min(rowCount-min(rowCount, deletionCount), maxLiveCount)) / float64(max(rowCount, 1)))
 }

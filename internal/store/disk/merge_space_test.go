@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -79,4 +80,27 @@ func TestCloseCancelsAPostponedReclaim(t *testing.T) {
 	records.database.current.startReclaim(0)
 	requireNoCompaction(t, records)
 	storetest.RequireNoError(t, records.Close())
+}
+
+func TestPostponedMergesNeverStallWrites(t *testing.T) {
+	t.Parallel()
+	const runCount = 1100 // Pebble's limit was 1,000
+	_, records := openRecordsWithoutMergeSpace(t)
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < runCount && err == nil; index++ {
+			err = errors.Join(records.SaveState([]byte{byte(index)}), records.database.current.pebble.Flush())
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if sublevelCount := records.database.current.pebble.Metrics().Levels[0].Sublevels; err != nil || sublevelCount < runCount {
+			t.Errorf("the writes returned %v and left %d sorted runs, expected %d", err, sublevelCount, runCount)
+		}
+		storetest.RequireNoError(t, records.Close())
+	case <-time.After(5 * time.Minute):
+		t.Fatal("a write waits for a postponed merge")
+	}
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -21,9 +22,9 @@ const (
 	fileCacheShardCount = 2
 	// bloomBitsPerKey gives about 1% of false positives.
 	bloomBitsPerKey = 10
-	// maxL0SublevelCount is high enough that no write waits for a compaction,
-	// which would never come after a failure.
-	maxL0SublevelCount = 1000
+	// maxL0SublevelCount keeps every write from waiting for a compaction, which
+	// would never come after a failure, or while a mergeGate postpones it.
+	maxL0SublevelCount = math.MaxInt32
 	// maxBaseLevelSize lets a production server's records stay in one level below level 0.
 	maxBaseLevelSize = 256 << 20
 )
@@ -82,7 +83,7 @@ func newOptions(fileSystem vfs.FS, failure *failure, mark *watermark, tune tunin
 			BackgroundError: failure.set,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				if failure.get() == nil { // after a failure, Pebble misses the tables that were discarded
-					_ = mark.raise(corruptWatermark) // after an error, a later read finds the table again
+					mark.markCorrupt()
 				}
 				failure.set(info.Details)
 			},

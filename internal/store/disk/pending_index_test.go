@@ -53,7 +53,7 @@ func openWithStalledBuild(t *testing.T, readErr error) (records *Records, stored
 func isBuildingIndex() bool { return strings.Contains(string(debug.Stack()), "schema.buildIndex") }
 
 func TestLargeStoreServesReadsDuringItsBuildAndSurvivesATransientError(t *testing.T) {
-	for _, readErr := range []error{nil, syscall.ENOMEM} {
+	for _, readErr := range []error{nil, syscall.ENOMEM, syscall.EIO} {
 		records, stored, resume := openWithStalledBuild(t, readErr)
 		storetest.RequireNoError(t, records.SaveState([]byte("state")))
 		if count := countPageRecords(t, records, keyspace.NewPrefix(stored[0].Position, keyspace.BitCount)); count != 1 || !records.IsIndexPending() {

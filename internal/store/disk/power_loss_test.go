@@ -90,3 +90,15 @@ func checkPowerLosses(t *testing.T, sessionCount, updateCount int, tune tuning) 
 	}
 	return reuseCount
 }
+
+// A process creates its data directory, or an earlier start fails after it has created the database's parents.
+func TestPowerLossKeepsADatabaseUnderUnsyncedDirectories(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	storetest.RequireNoError(t, fileSystem.MkdirAll("/var/peer/store", 0o700))
+	config := databaseConfig{fileSystem: fileSystem, directory: "/var/peer/store/v1", content: "a test", tune: func(*pebble.Options) {}}
+	confirmedCount, err := verifyAndAppendRows(config, 0, 3)
+	storetest.RequireNoError(t, err)
+	config.fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	_, err = verifyAndAppendRows(config, confirmedCount, 0)
+	storetest.RequireNoError(t, err)
+}

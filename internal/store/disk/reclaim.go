@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,24 +15,27 @@ const minReclaimedRowCount = 2048
 
 // Delete implements store.Records.
 func (r *Records) Delete(keys keyspace.Set) error {
-	defer r.reclaimDeleted()
-	return r.Records.Delete(keys)
+	return r.runDeletion(func() error { return r.Records.Delete(keys) })
 }
 
 // Expire implements store.Records.
 func (r *Records) Expire(cutoff int64) error {
-	defer r.reclaimDeleted()
-	return r.Records.Expire(cutoff)
+	return r.runDeletion(func() error { return r.Records.Expire(cutoff) })
 }
 
-// reclaimDeleted frees the space of deleted entries once
-// they amount to a sixteenth of the live ones. Pebble alone would keep them until
-// later writes push their tombstones to the last level.
-func (r *Records) reclaimDeleted() {
-	if current, err := r.database.acquire(true); err == nil {
-		defer r.database.release()
-		current.startReclaim(max(r.GetCount()/16, minReclaimedRowCount))
+// runDeletion frees the space of deleted entries once they amount to a sixteenth of the live ones, or
+// the disk has no space for more. Pebble alone would keep them until later writes push their tombstones to the last level.
+func (r *Records) runDeletion(deleteEntries func() error) error {
+	err := r.database.use(func(d *database) error { return d.runTransaction(d.reserveSpace) })
+	if err == nil {
+		err = deleteEntries()
 	}
+	minDeletedCount := max(r.GetCount()/16, minReclaimedRowCount)
+	if errors.Is(err, errDeletionPostponed) {
+		minDeletedCount = 0
+	}
+	_ = r.database.use(func(d *database) error { d.startReclaim(minDeletedCount); return nil }) // the next call gets its error
+	return err
 }
 
 // startReclaim compacts the whole database in the background, if at least

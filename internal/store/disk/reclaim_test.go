@@ -82,7 +82,7 @@ func TestWriteErrorDuringReclaimLosesNothing(t *testing.T) {
 	_, err := records.Put(renewal.Provider, nil, []*record.Lease{renewal})
 	storetest.RequireNoError(t, errors.Join(err, records.Records.Expire(1)))
 	isInjecting.Store(true)
-	for records.reclaimDeleted(); records.database.current.failure.get() == nil; {
+	for storetest.RequireNoError(t, records.runDeletion(func() error { return nil })); records.database.current.failure.get() == nil; {
 		time.Sleep(time.Millisecond)
 	}
 	if err := records.Close(); !errors.Is(err, syscall.EIO) {

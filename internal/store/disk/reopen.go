@@ -73,6 +73,12 @@ func (r *reopeningDatabase) release() {
 	r.activeCount--
 }
 
+func (r *reopeningDatabase) getFailure() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.current.failure.get()
+}
+
 func (r *reopeningDatabase) reopen() error {
 	_ = r.current.Close() // it repeats the failure
 	durableNumber := r.current.watermark.get()
@@ -99,12 +105,17 @@ func (r *reopeningDatabase) View(read func(kv.Reader)) error {
 }
 
 func (r *reopeningDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
+	return r.use(func(current *database) error { return current.Update(write) })
+}
+
+// use runs function on a writable database.
+func (r *reopeningDatabase) use(function func(*database) error) error {
 	current, err := r.acquire(true)
 	if err != nil {
 		return err
 	}
 	defer r.release()
-	return current.Update(write)
+	return function(current)
 }
 
 // Close may be called more than once.

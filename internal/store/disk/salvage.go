@@ -14,9 +14,9 @@ import (
 	"github.com/wayfern/wayfern/internal/store/schema"
 )
 
-// These follow the name of a catalog's directory during a salvage.
+// These follow the name of a database's directory during a salvage.
 const (
-	// salvagingSuffix is for the directory that has all unfinished work.
+	// salvagingSuffix is for the directory that has a catalog's unfinished work, or the remaining files of a record store.
 	salvagingSuffix = ".salvaging"
 	// salvagedSuffix is for the complete new catalog, until it replaces the damaged one.
 	salvagedSuffix = ".salvaged"
@@ -26,6 +26,7 @@ const (
 // items, and returns the damage. It does nothing to any other catalog. A crash leaves
 // the damaged catalog or the new one.
 func salvageCatalog(config databaseConfig) (damage, err error) {
+	config.fileSystem = zeroFillingFS{config.fileSystem}
 	fileSystem, directory := config.fileSystem, config.directory
 	names, err := fileSystem.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -24,14 +24,20 @@ type mutationVisitor func(mutation kv.Mutation, sequence uint64) error
 func visitReadableMutations(config databaseConfig, visit mutationVisitor) error {
 	names, err := config.fileSystem.List(config.directory)
 	for i := 0; i < len(names) && err == nil; i++ {
-		switch {
-		case strings.HasSuffix(names[i], tableSuffix):
-			err = ignoreCorruption(useTable(config, names[i], func(table *sstable.Reader) error { return visitTable(table, visit) }))
-		case strings.HasSuffix(names[i], logSuffix):
-			err = visitLog(config, names[i], visit)
-		}
+		err = visitFile(config, names[i], visit)
 	}
 	return err
+}
+
+// visitFile is visitReadableMutations for the file name.
+func visitFile(config databaseConfig, name string, visit mutationVisitor) error {
+	switch {
+	case strings.HasSuffix(name, tableSuffix):
+		return ignoreCorruption(useTable(config, name, func(table *sstable.Reader) error { return visitTable(table, visit) }))
+	case strings.HasSuffix(name, logSuffix):
+		return visitLog(config, name, visit)
+	}
+	return nil
 }
 
 func ignoreCorruption(err error) error {
@@ -125,7 +131,7 @@ func listSeparators(table *sstable.Reader) (separators [][]byte, err error) {
 	return separators, nil
 }
 
-// newMutation relies on the database writing only sets and deletions of single keys.
+// newMutation relies on the database writing only sets and deletions. It reduces a deleted range to its first key.
 func newMutation(kind pebble.InternalKeyKind, key, value []byte) kv.Mutation {
 	return kv.Mutation{Key: key, Value: value, IsDeletion: kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete}
 }

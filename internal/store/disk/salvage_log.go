@@ -85,15 +85,16 @@ func visitLog(config databaseConfig, name string, visit mutationVisitor) error {
 }
 
 // visitBatch visits the complete mutations of a batch that may be cut, at which Pebble's reader
-// can panic. A mutation is its kind, its key, and its value unless it is a deletion.
+// can panic. A mutation is its kind, its key, and its value or the end of its range.
 func visitBatch(batch []byte, visit mutationVisitor) error {
 	header, isComplete := batchrepr.ReadHeader(batch)
 	if !isComplete {
 		return nil
 	}
 	for data, sequence := batch[batchrepr.HeaderLen:], uint64(header.SeqNum); len(data) > 0; sequence++ {
-		mutation := newMutation(pebble.InternalKeyKind(data[0]), nil, nil)
-		if mutation.Key, data, isComplete = cutField(data[1:]); isComplete && !mutation.IsDeletion {
+		kind := pebble.InternalKeyKind(data[0])
+		mutation := newMutation(kind, nil, nil)
+		if mutation.Key, data, isComplete = cutField(data[1:]); isComplete && (!mutation.IsDeletion || kind == pebble.InternalKeyKindRangeDelete) {
 			mutation.Value, data, isComplete = cutField(data)
 		}
 		if !isComplete {

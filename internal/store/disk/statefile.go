@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"math"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -114,4 +115,15 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// syncAncestors makes the entries of directory and of its parents durable, any of which may be new.
+// It skips the parents that this process cannot have changed.
+func syncAncestors(fileSystem vfs.FS, directory string) error {
+	for parent := fileSystem.PathDir(directory); parent != directory; directory, parent = parent, fileSystem.PathDir(parent) {
+		if err := syncDirectory(fileSystem, parent); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }

@@ -39,6 +39,8 @@ type watermark struct {
 	// syncMutex lets the updates that wait during one sync share the next.
 	syncMutex    sync.Mutex
 	syncedNumber uint64
+	// onCorruption may be nil.
+	onCorruption func()
 }
 
 func encodeWatermark(number uint64) []byte {
@@ -99,6 +101,14 @@ func (w *watermark) raise(number uint64) error {
 	}
 	_, err := w.file.WriteAt(encodeWatermark(w.number), 0)
 	return err
+}
+
+// markCorrupt makes the next opening fail with ErrDamaged.
+func (w *watermark) markCorrupt() {
+	_ = w.raise(corruptWatermark) // after an error, a later read finds the table again
+	if w.onCorruption != nil {
+		w.onCorruption()
+	}
 }
 
 func (w *watermark) get() uint64 {

@@ -73,3 +73,6 @@ func (b *base) SaveState(state []byte) error {
 }
 
 func setState(batch *kv.Batch, state []byte) { batch.Set(stateTable.newKey(), bytes.Clone(state)) }
+
+// ReadCount returns the number of entries or items in the rows of reader.
+func ReadCount(reader kv.Reader) uint64 { return getCounter(reader, countTable.newKey()) }

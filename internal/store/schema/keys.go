@@ -50,6 +50,9 @@ func appendEntryKey(buffer []byte, id *entryID) []byte {
 	return append(append(buffer, byte(entryTable)), id[:]...)
 }
 
+// IsEntryKey reports whether key is in the table of a record store's entries.
+func IsEntryKey(key []byte) bool { return len(key) > 0 && table(key[0]) == entryTable }
+
 func parseEntryKey(key []byte) (id entryID) {
 	copy(id[:], key[1:])
 	return id
