@@ -34,6 +34,17 @@ type announcement struct {
 	isDone    bool
 }
 
+// selectAnnouncedKeyspaces returns those that the policy names. A restored catalog also writes the retained ones, which may alone have its withdrawals.
+func (p *Provider) selectAnnouncedKeyspaces() keyspace.Versions {
+	versions := p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion())
+	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion && p.restoreSequence != nil; version++ {
+		if p.isRetained(version) {
+			versions |= keyspace.NewVersions(version)
+		}
+	}
+	return versions
+}
+
 func (a *announcement) start() {
 	a.startTime = a.provider.Router.Uptime()
 	a.timer = host.NewTimer(a.provider.Router, func() { a.advance(true) })
@@ -44,7 +55,7 @@ func (a *announcement) advance(hasWaited bool) {
 	p := a.provider
 	policy := p.Router.Directory.GetPolicy()
 	if !a.isDone {
-		for _, version := range policy.GetWriteKeyspaces(p.getVersion()).List() {
+		for _, version := range p.selectAnnouncedKeyspaces().List() {
 			if !a.started.Contains(version) || (a.finished&policy.Required).Contains(version) && a.sequences[version] != policy.Sequence {
 				a.startWrite(version, policy.Sequence)
 			}

@@ -148,6 +148,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				w.OnServer = replacer.checkServer
 			}
 		}
+		w.BeforeSend = p.newSendRecorder(version, b)
 		if !options.hasStoredClaims {
 			w.StoredClaims, w.HasFullKey = map[int][]writer.NamedClaim{}, p.storedSerials.findItems(version, b.items)
 		}
@@ -165,9 +166,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			done(w.HasPushed)
 		}
 		w.Start(func() {
-			if p.adoptWithdrawals(w, b.items); version == keyspace.BaseVersion {
-				p.baseCopies.addWrite(w)
-			}
+			p.adoptWithdrawals(w, b.items)
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
 				clear(placements)
 				p.replaceLeases(b, func(b batch, err error) {

@@ -81,7 +81,7 @@ func (j *conversionJob) startBatch() {
 	c, w := j.converter, j.window
 	defer j.updateState()
 	timeout := min(j.getRemainingTime(), 2*w.router.Network.RequestTimeout)
-	if timeout <= 0 || !c.provider.isWritten(c.version) {
+	if timeout <= 0 || !c.isEnabled() {
 		j.err = errUnconverted
 		return
 	}

@@ -75,6 +75,11 @@ func (p *Provider) getConverter(version keyspace.Version) *converter {
 	return p.converters[version]
 }
 
+// isEnabled reports whether the policy has the provider write the keyspace, or a withdrawal may need it.
+func (c *converter) isEnabled() bool {
+	return c.provider.isWritten(c.version) || c.provider.IsSendingWithdrawals()
+}
+
 // updateIndex is Catalog.UpdateIndex for the order of the conversions. It converts up to chunkSize ids.
 func (c *converter) updateIndex(chunkSize int, done func(isCurrent bool, err error)) {
 	c.updates.Submit(1, func(release func()) {
@@ -235,7 +240,7 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	}
 	// voters has the delegates that returned each encoded list of conversions.
 	voters, firstVote := map[string][]identity.PeerID{}, ""
-	s := writer.NewDirectSender(router, c.provider.throttle, c.version, 0, func() bool { return c.provider.isWritten(c.version) })
+	s := writer.NewDirectSender(router, c.provider.throttle, c.version, 0, c.isEnabled)
 	var delegation *routing.Delegation
 	var timer *pausableTimer
 	var waitEnds []func()

@@ -29,7 +29,7 @@ func encodeFormat3(remainingCount int64) []byte {
 		codec.Extension(c, verificationExtension, new(&earlierVerifications{2: {remainingCount, 800}}))
 		codec.Extension(c, fillDeadlineExtension, new(&earlierPair{5000, 800}))
 		codec.Extension(c, watermarkExtension, new(&earlierPair{}))
-		codec.Extension(c, baseCopiesExtension, new(&baseCopies{800, 6000}))
+		codec.Extension(c, baseCopiesExtension, new(&copyBounds{800, 6000}))
 	}))
 }
 

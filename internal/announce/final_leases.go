@@ -92,7 +92,7 @@ func (s *finalLeaseSender) sendFrom(minExpiry int64, minSerial uint64, hasFailur
 
 // sendItems adds to failed the serials that must be sent again.
 func (s *finalLeaseSender) sendItems(version keyspace.Version, items []store.Provided, expiry int64, failed serialSet, done func()) {
-	visit := func(r region, finish func()) { s.sendRegion(version, r, expiry, failed, finish) }
+	visit := func(r []store.Provided, finish func()) { s.sendRegion(version, r, expiry, failed, finish) }
 	isEnabled := func() bool { return s.provider.isWritten(version) }
 	regionVisitor{s.provider, version, MaxCallSize, 1, isEnabled, visit}.start(items, func(err error) {
 		if err != nil {
@@ -102,22 +102,22 @@ func (s *finalLeaseSender) sendItems(version keyspace.Version, items []store.Pro
 	})
 }
 
-func (s *finalLeaseSender) sendRegion(version keyspace.Version, r region, expiry int64, failed serialSet, done func()) {
-	p, b := s.provider, batch{items: r.items, replacementCount: maxLeaseReplacementCount}
+func (s *finalLeaseSender) sendRegion(version keyspace.Version, items []store.Provided, expiry int64, failed serialSet, done func()) {
+	p, b := s.provider, batch{items: items, replacementCount: maxLeaseReplacementCount}
 	p.editCatalog(func(e *edit) error {
 		age := time.Duration(getExpiry(e.network, e.now)-expiry) * time.Millisecond
-		b.leases, b.leaseTime = e.signLeases(r.getSerials(), expiry), e.uptime-age
+		b.leases, b.leaseTime = e.signLeases(newSerialRanges(listSerials(items)), expiry), e.uptime-age
 		return p.Catalog.SaveState(e.encodeState())
 	}, func(err error) {
 		if err != nil {
-			failed.addItems(r.items)
+			failed.addItems(items)
 			done()
 			return
 		}
 		var placements []writer.Placement
 		placements = p.write(version, b, p.newLeaseOptions(), func(bool) {
-			for i, item := range r.items {
-				if placements[i].NeedsRetry() && p.isRequired(version) {
+			for i, item := range items {
+				if !p.isLeaseDelivered(version, placements[i]) && p.mayHaveCopies(version, item.Serial) {
 					failed.add(item.Serial)
 				}
 			}

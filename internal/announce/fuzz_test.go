@@ -10,6 +10,7 @@ import (
 func FuzzProviderState(f *testing.F) {
 	state := &savedState{counters: counters{serial: 1 << 60, sequence: 7}, orderedVersion: 2, rows: backlog.Snapshot{{Area: backlog.NewSerialArea(5, 9), State: backlog.Failed, Count: 2, Expiry: 1 << 40}}}
 	state.schedules[1] = &schedule{cursor: 1 << 63, cursorTime: 1 << 40}
+	state.restoreSequence, state.sentCopies = new(savedSequence(6)), &sentCopies{policySequence: 3, unknown: copyBounds{9, 1 << 40}}
 	codectest.FuzzRoundTrip(f, state)
 }
 

@@ -56,9 +56,11 @@ type Provider struct {
 	retrier     retrier
 	finalLeases finalLeaseSender
 	withdrawals withdrawalSender
-	baseCopies  baseCopies
-	// lastOutdatedExpiry is the signer's outdatedExpiry after the last edit.
-	lastOutdatedExpiry int64
+	// sentCopies is at most what the catalog has saved. reachedKeyspaces has those in which a write of this run has found servers.
+	sentCopies       sentCopies
+	reachedKeyspaces keyspace.Versions
+	// lastOutdatedExpiry and highestExpiry are those of the signer after the last edit.
+	lastOutdatedExpiry, highestExpiry int64
 	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.
 	latestPageExpiry int64
 	// rotations renews the catalog in each keyspace that the policy names.
@@ -114,9 +116,8 @@ func NewProvider(config Config) (*Provider, error) {
 	if p.storedSerials = (storedSerials{}); saved.storedSerials != nil && p.Catalog.GetCount() > 0 {
 		p.storedSerials = *saved.storedSerials
 	}
-	if saved.baseCopies != nil {
-		p.baseCopies = *saved.baseCopies
-	}
+	p.highestExpiry = saved.highestExpiry
+	p.resumeSentCopies(&saved)
 	if saved.timing != nil {
 		p.timing = *saved.timing
 	} else if config.FormerNetwork != nil && p.Catalog.GetCount() > 0 {
@@ -154,13 +155,13 @@ func (p *Provider) isWritten(version keyspace.Version) bool {
 }
 
 // isRetained reports whether the rotation of a later keyspace goes on as best effort after a step
-// back, because the base keyspace may still lack records that would otherwise lapse.
+// back, because the base keyspace may still lack records that would otherwise lapse, or withdrawals that a restored catalog must adopt.
 func (p *Provider) isRetained(version keyspace.Version) bool {
 	base := p.rotations[keyspace.BaseVersion]
 	if version == keyspace.BaseVersion || p.rotations[version] == nil || base == nil || !p.Router.Directory.GetPolicy().Populated.Contains(version) {
 		return false
 	}
-	return p.mayLackStoredIDs(keyspace.BaseVersion) || p.backlog.Sum(backlog.AllStates, wholeCatalog).Expiry != 0
+	return p.restoreSequence != nil || p.mayLackStoredIDs(keyspace.BaseVersion) || p.backlog.Sum(backlog.AllStates, wholeCatalog).Expiry != 0
 }
 
 // Provide adds multihashes to the catalog and announces them. done gets one
@@ -186,39 +187,4 @@ func checkCallSize(count int) error {
 		return fmt.Errorf("one call takes at most %d multihashes, got %d", MaxCallSize, count)
 	}
 	return nil
-}
-
-// WithdrawAtExpiry is Withdraw that only leaves multihashes out of later leases, so that their records lapse.
-func (p *Provider) WithdrawAtExpiry(multihashes [][]byte, done func(int, error)) {
-	p.WithdrawAtExpiryWith(p.Catalog, multihashes, done)
-}
-
-// WithdrawAtExpiryWith is WithdrawAtExpiry from the groups of editor.
-func (p *Provider) WithdrawAtExpiryWith(editor store.Editor, multihashes [][]byte, done func(int, error)) {
-	p.runAfterWaitingCalls(multihashes, func() { p.removeItems(editor, multihashes, done) })
-}
-
-// runAfterWaitingCalls runs withdraw once every queued Provide of one of multihashes has started its edit.
-func (p *Provider) runAfterWaitingCalls(multihashes [][]byte, withdraw func()) {
-	if c := p.queue.findLastCall(multihashes); c != nil {
-		c.withdrawals = append(c.withdrawals, withdraw)
-	} else {
-		withdraw()
-	}
-}
-
-func (p *Provider) removeItems(editor store.Editor, multihashes [][]byte, done func(int, error)) {
-	removedCount, finalExpiry := 0, int64(0)
-	p.editCatalog(func(e *edit) (err error) {
-		if err = checkCallSize(len(multihashes)); err == nil {
-			finalExpiry = e.getFinalExpiry()
-			removedCount, err = editor.Withdraw(multihashes, finalExpiry)
-		}
-		return err
-	}, func(err error) {
-		if finalExpiry != 0 {
-			p.finalLeases.schedulePass()
-		}
-		done(removedCount, err)
-	})
 }

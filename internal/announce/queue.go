@@ -39,6 +39,8 @@ type queue struct {
 	runningCount, runningIDCount int
 	// waitingIDCount also has the unfinished calls that removeWaitingCalls has removed.
 	waitingIDCount int
+	// abandonedIDCount weighs the waiting withdrawals whose callers have left.
+	abandonedIDCount int
 	// progressTime is the uptime at which a write last ended with a confirmed record.
 	progressTime time.Duration
 	// timer runs expireWaitingCalls.

@@ -7,21 +7,9 @@ import (
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 )
-
-// region is withdrawn items that one write can carry.
-type region struct {
-	items []store.Provided
-	// serverCount is the servers that a write of one item can reach at best.
-	serverCount int
-}
-
-func (r region) getSerials() []record.SerialRange {
-	return newSerialRanges(listSerials(r.items))
-}
 
 // regionVisitor divides items that are no longer in the catalog's indexes by region, so that
 // each server gets leases for only the serials of its own region.
@@ -33,7 +21,7 @@ type regionVisitor struct {
 	// isEnabled ends the visits as soon as it returns false.
 	isEnabled func() bool
 	// visit must run finish in a later callback.
-	visit func(r region, finish func())
+	visit func(items []store.Provided, finish func())
 }
 
 // start reorders items. After an error it has visited nothing.
@@ -67,14 +55,11 @@ func (v regionVisitor) visitSorted(items []store.Provided, positions map[uint64]
 	}
 	first := positions[items[0].Serial]
 	p.Router.ResolveSerially(v.version, first, func(regionView *view.View, closest []identity.Endpoint) {
-		prefix, count, serverCount := writer.GetSharedPrefix(first, regionView, closest), 1, len(closest)
+		prefix, count := writer.GetSharedPrefix(first, regionView, closest), 1
 		for count < min(len(items), v.maxCount) && prefix.Contains(positions[items[count].Serial]) {
 			count++
 		}
-		if regionView != nil {
-			serverCount = regionView.GetReplicaCount()
-		}
-		visits.Add(1, func(finish func()) { v.visit(region{items[:count], serverCount}, finish) })
+		visits.Add(1, func(finish func()) { v.visit(items[:count], finish) })
 		visits.AwaitRoom(func() { v.visitSorted(items[count:], positions, visits, done) })
 	})
 }

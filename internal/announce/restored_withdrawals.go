@@ -26,6 +26,7 @@ func (p *Provider) renewIfRestored() error {
 		return nil
 	}
 	p.restoreSequence = new(savedSequence(p.startSequence))
+	p.markEarlierRunsUnknown()
 	p.addCatalogToBacklog()
 	p.editCatalog(func(e *edit) error {
 		if err := p.Catalog.SaveState(e.encodeState()); err != nil { // a restart then resumes the backlog
@@ -142,7 +143,7 @@ func (p *Provider) replaceWithdrawnItems(items []withdrawnItem) {
 	}, func(err error) {
 		if count := removedCount + len(newSerials); count > 0 {
 			p.Logger.Warn("the catalog is older than some withdrawals, and has adopted them", "withdrawn_count", removedCount, "provided_again_count", len(newSerials))
-			p.withdrawals.add(count, 0)
+			p.withdrawals.add(count, 0, nil)
 		}
 		if err != nil {
 			p.reportCatalogError("cannot adopt withdrawals", err)

@@ -50,8 +50,9 @@ type savedState struct {
 	timing *timing
 	// storedSerials is nil unless it has an unexpired one.
 	storedSerials *storedSerials
-	// baseCopies is nil once they have expired.
-	baseCopies *baseCopies
+	// baseCopies is read from the states of earlier releases, which have no sentCopies.
+	baseCopies *copyBounds
+	sentCopies *sentCopies
 	// restoreSequence is as in Provider.
 	restoreSequence *savedSequence
 }
@@ -66,6 +67,7 @@ const (
 	storedSerialsExtension   = 4
 	baseCopiesExtension      = 10
 	restoreSequenceExtension = 12
+	sentCopiesExtension      = 14
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -88,6 +90,7 @@ func (s *savedState) Code(c *codec.Codec) {
 	codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 	codec.Extension(c, baseCopiesExtension, &s.baseCopies)
 	codec.Extension(c, restoreSequenceExtension, &s.restoreSequence)
+	codec.Extension(c, sentCopiesExtension, &s.sentCopies)
 }
 
 // limitRows ends the rows of interrupted additions at the last saved serial, so that a retry can read their ids by serial.
@@ -110,11 +113,14 @@ type edit struct {
 	latestPageExpiry int64
 	// isFillPending is record.Lease.IsFillPending of the leases that the edit signs.
 	isFillPending bool
+	// sentCopies and sendingKeyspaces give the sentCopies of each encodeState.
+	sentCopies       sentCopies
+	sendingKeyspaces keyspace.Versions
 }
 
-// encodeState returns the state to save, with the counters as they are now.
+// encodeState returns the state to save, with the counters as they are now. An edit that calls it must fail unless it is saved.
 func (e *edit) encodeState() []byte {
-	e.state.counters = e.counters
+	e.state.counters, e.state.sentCopies = e.counters, e.newSentCopies()
 	return codec.Encode(&e.state)
 }
 
@@ -138,9 +144,8 @@ func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(re
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}
-		if p.baseCopies.expiry > e.now.UnixMilli() {
-			e.state.baseCopies = new(p.baseCopies)
-		}
+		e.sentCopies, e.sendingKeyspaces = p.sentCopies, p.selectSendingKeyspaces()
+		e.sentCopies.policySequence = max(e.sentCopies.policySequence, p.Router.Directory.GetPolicy().Sequence)
 		if !p.backlog.Has(backlog.Sending|backlog.Failed|backlog.Deferred, wholeCatalog) {
 			p.restoreSequence = nil
 		}
@@ -158,7 +163,10 @@ func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(re
 		}
 		var err error
 		p.offloadCatalog(func() { err = work(e) }, func() {
-			p.lastSerial, p.lastOutdatedExpiry = p.signer.serial-1, p.signer.outdatedExpiry
+			p.lastSerial, p.lastOutdatedExpiry, p.highestExpiry = p.signer.serial-1, p.signer.outdatedExpiry, p.signer.highestExpiry
+			if err == nil {
+				p.commitSentCopies(e)
+			}
 			done(err)
 			p.observeBacklog()
 			release()

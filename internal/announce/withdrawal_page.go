@@ -6,34 +6,42 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// withdrawalPage sends some pending withdrawals in every keyspace that may have their records.
-//
-// Holders may have further claims of the provider for these ids: from before a withdrawal at expiry, from
-// a run whose catalog is lost, or in place of one that a full key refused. They name those, and the page adds
-// a pending withdrawal for each.
+const (
+	// withdrawalConcurrency is the regions of a keyspace that one page has in flight.
+	withdrawalConcurrency = 8
+	// maxWithdrawnEntryCount bounds the ids of the running calls of sendWithdrawnEntries to about 0.5 MB for each replica.
+	maxWithdrawnEntryCount = 4096
+)
+
+// withdrawalPage makes one attempt for some pending withdrawals, in each keyspace that has yet to confirm them.
+// A withdrawal ends once all keyspaces that may have its record have confirmed it, or once that record has expired.
 type withdrawalPage struct {
 	provider *Provider
 	pending  []store.PendingWithdrawal
 	// sent has pending, and the stored claims that stand for them, by serial.
 	sent map[uint64]store.PendingWithdrawal
-	// failed has the serials that must be sent again.
-	failed    serialSet
+	// unusable has the keyspaces in which the page has found too few servers for any write.
+	unusable keyspace.Versions
+	// remaining has the unverified claims that holders have named, and that are not saved yet.
 	remaining map[wire.RemainingClaim]bool
 }
 
 func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdrawalPage {
-	g := &withdrawalPage{provider: p, pending: pending, sent: map[uint64]store.PendingWithdrawal{}, failed: serialSet{}, remaining: map[wire.RemainingClaim]bool{}}
+	g := &withdrawalPage{provider: p, pending: slices.Clone(pending), sent: map[uint64]store.PendingWithdrawal{}, remaining: map[wire.RemainingClaim]bool{}}
 	for _, withdrawal := range pending {
 		g.sent[withdrawal.Serial] = withdrawal
 	}
 	for key, stored := range p.storedSerials {
-		if withdrawal, exists := g.sent[key.serial]; exists {
+		_, isPending := g.sent[stored.serial]
+		if withdrawal, exists := g.sent[key.serial]; exists && !isPending {
 			withdrawal.Serial = stored.serial
 			g.sent[stored.serial] = withdrawal
 		}
@@ -41,36 +49,77 @@ func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdraw
 	return g
 }
 
-// send passes the number of withdrawals that stay pending to done.
-func (g *withdrawalPage) send(done func(failedCount int)) {
-	serials := slices.Sorted(maps.Keys(g.sent))
+// send passes the serials of the withdrawals that stay pending to done, in a later callback.
+func (g *withdrawalPage) send(done func(failed []uint64)) {
 	const versionCount = int(keyspace.MaxVersion-keyspace.BaseVersion) + 1
 	host.ForEach(versionCount, versionCount, func(index int, finish func()) {
-		g.sendIn(keyspace.BaseVersion+keyspace.Version(index), serials, func() { g.provider.Router.AfterFunc(0, finish) })
+		g.sendIn(keyspace.BaseVersion+keyspace.Version(index), func() { g.provider.Router.AfterFunc(0, finish) })
 	}, func() { g.saveResults(done) })
 }
 
-// sendIn takes the serials of sent in ascending order.
-func (g *withdrawalPage) sendIn(version keyspace.Version, serials []uint64, done func()) {
-	p := g.provider
-	var items []store.Provided
-	for index := 0; index < len(serials) && p.mayHaveCopies(version, serials[index]); index++ {
-		items = append(items, g.sent[serials[index]].Provided)
+// isAwaited reports whether version has yet to confirm withdrawal. Unless this catalog may have
+// sent the record there, it is needed only for the claims of other runs, and only if it has servers.
+func (g *withdrawalPage) isAwaited(version keyspace.Version, withdrawal *store.PendingWithdrawal) bool {
+	p, serial := g.provider, withdrawal.Serial
+	return !withdrawal.Confirmed.Contains(version) && (p.mayHaveCopies(version, serial) ||
+		!g.unusable.Contains(version) && (p.isWritten(version) || p.mayHaveUnknownCopies(version, serial, withdrawal.NextSerial != 0)))
+}
+
+func (g *withdrawalPage) selectItems(version keyspace.Version) (items []store.Provided) {
+	for _, serial := range slices.Sorted(maps.Keys(g.sent)) {
+		if withdrawal := g.sent[serial]; g.isAwaited(version, &withdrawal) {
+			items = append(items, withdrawal.Provided)
+		}
 	}
+	return items
+}
+
+func (g *withdrawalPage) sendIn(version keyspace.Version, done func()) {
+	p, items := g.provider, g.selectItems(version)
+	if len(items) > 0 {
+		p.Router.Activate(version)
+	}
+	if !slices.ContainsFunc(items, func(item store.Provided) bool { return !p.mayHaveCopies(version, item.Serial) }) {
+		g.sendItems(version, items, done)
+		return
+	}
+	p.Router.Resolve(version, p.Key.ID().Position(), func(v *view.View, _ []identity.Endpoint) {
+		if v == nil || len(v.Members) == 0 || version > p.getVersion() && len(v.Members) < wire.DelegateCount {
+			g.unusable |= keyspace.NewVersions(version)
+		}
+		g.sendItems(version, g.selectItems(version), done)
+	})
+}
+
+// sendItems adds version to the Confirmed of the withdrawals that it confirms.
+func (g *withdrawalPage) sendItems(version keyspace.Version, items []store.Provided, done func()) {
 	if len(items) == 0 {
 		done()
 		return
 	}
-	lastSerial := items[len(items)-1].Serial
-	// If the policy drops the keyspace meanwhile, the next pass selects the items again.
-	isEnabled := func() bool { return p.mayHaveCopies(version, lastSerial) }
-	visit := func(r region, finish func()) { g.sendRegion(version, r, isEnabled, finish) }
-	regionVisitor{p, version, len(items), withdrawalConcurrency, isEnabled, visit}.start(items, func(err error) {
-		if err != nil || !isEnabled() {
-			g.failed.addItems(items)
-		}
-		done()
+	p, delivered := g.provider, serialSet{}
+	// A new policy may forbid the keyspace, so the next attempt selects the items again.
+	policySequence := p.Router.Directory.GetPolicy().Sequence
+	isEnabled := func() bool { return p.Router.Directory.GetPolicy().Sequence == policySequence }
+	visit := func(r []store.Provided, finish func()) { g.sendRegion(version, r, isEnabled, delivered, finish) }
+	regionVisitor{p, version, len(items), withdrawalConcurrency, isEnabled, visit}.start(items, func(error) {
+		g.saveRemainingClaims(func(err error) {
+			if err == nil {
+				g.markConfirmed(version, delivered)
+			}
+			done()
+		})
 	})
+}
+
+func (g *withdrawalPage) markConfirmed(version keyspace.Version, delivered serialSet) {
+	for index := range g.pending {
+		withdrawal := &g.pending[index]
+		stored, hasStoredClaim := g.provider.storedSerials[itemKey{version, withdrawal.Serial}]
+		if delivered.contains(withdrawal.Serial) && (!hasStoredClaim || delivered.contains(stored.serial)) {
+			withdrawal.Confirmed |= keyspace.NewVersions(version)
+		}
+	}
 }
 
 // signWithdrawals covers serials until after the expiry of any lease that servers have accepted, even from a lost run.
@@ -81,92 +130,95 @@ func (e *edit) signWithdrawals(serials []record.SerialRange) (withdrawals []*rec
 	return withdrawals
 }
 
-// sendRegion sends no entry in the base keyspace, which would reveal a multihash that its servers may never have had.
-// Elsewhere it sends those that the replicas lack, so that repair keeps the withdrawal ahead of a late conversion.
-func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, isEnabled func() bool, done func()) {
-	p, b := g.provider, batch{items: r.items, replacementCount: maxLeaseReplacementCount}
+// sendRegion adds the serials of the confirmed items to delivered. That depends on no
+// entry, which would take as long, and as much of a quota, as an announce.
+func (g *withdrawalPage) sendRegion(version keyspace.Version, items []store.Provided, isEnabled func() bool, delivered serialSet, done func()) {
+	p, b := g.provider, batch{items: items, replacementCount: maxLeaseReplacementCount}
 	p.editCatalog(func(e *edit) error {
-		b.leases, b.leaseTime = e.signWithdrawals(r.getSerials()), e.uptime
+		b.leases, b.leaseTime = e.signWithdrawals(newSerialRanges(listSerials(items))), e.uptime
 		return p.Catalog.SaveState(e.encodeState())
 	}, func(err error) {
 		if err != nil {
 			p.reportCatalogError("cannot sign withdrawals", err)
-			g.failed.addItems(r.items)
 			done()
 			return
 		}
-		options := writeOptions{mode: writer.ModeRenew, timeout: p.getRetryTimeout()}
-		if version == keyspace.BaseVersion {
-			options.mode = writer.ModeExtend
-		}
-		placements := make([]writer.Placement, len(r.items))
-		p.prepareWrite(version, b, options, placements, func(w *writer.Write) {
-			w.IsEnabled = isEnabled
-			w.OnRemainingClaims = func(claims []wire.RemainingClaim) { g.addRemainingClaims(claims, r.items) }
+		p.prepareWrite(version, b, p.newLeaseOptions(), make([]writer.Placement, len(items)), func(w *writer.Write) {
+			w.IsEnabled, w.Search = isEnabled, g.newSearch(items)
 			w.Start(func() {
-				for i, placed := range placements {
-					// A keyspace that is not required may be too small to confirm anything.
-					if !placed.IsConfirmed && (p.isRequired(version) || placed.HolderCount < r.serverCount) {
-						g.failed.add(r.items[i].Serial)
+				g.addRemainingClaims(w.Search, func(isTruncated bool) {
+					if half := len(items) / 2; isTruncated && half > 0 {
+						g.sendRegion(version, items[:half], isEnabled, delivered, func() { g.sendRegion(version, items[half:], isEnabled, delivered, done) })
+						return
 					}
-				}
-				done()
+					if w.MayLackRecords && !slices.ContainsFunc(w.Placements, writer.Placement.NeedsRetry) {
+						p.sendWithdrawnEntries(version, b)
+					}
+					for i, placed := range w.Placements {
+						if p.isLeaseDelivered(version, placed) && !isTruncated && !w.Search.IsPostponed {
+							delivered.add(items[i].Serial)
+						}
+					}
+					done()
+				})
 			})
 		})
 	})
 }
 
-// addRemainingClaims takes one server's reply to the withdrawals of items.
-func (g *withdrawalPage) addRemainingClaims(claims []wire.RemainingClaim, items []store.Provided) {
-	for _, claim := range claims {
-		if g.sent[claim.WithdrawnSerial].NextSerial != 0 {
-			g.remaining[claim] = true
-		}
+// sendWithdrawnEntries follows the confirmed withdrawal of b, as best effort. Servers copy a withdrawal to new replicas only with
+// its entry, which an absent holder may bring later. In the base keyspace an entry would reveal its multihash.
+func (p *Provider) sendWithdrawnEntries(version keyspace.Version, b batch) {
+	s := &p.withdrawals
+	if version == keyspace.BaseVersion || s.entryCount+len(b.items) > maxWithdrawnEntryCount {
+		return
 	}
-	// A truncated list omits the claims of some items.
-	if len(claims) == wire.MaxRemainingClaimCount {
-		g.failed.addItems(items)
-	}
+	s.entryCount += len(b.items)
+	p.prepareWrite(version, b, writeOptions{mode: writer.ModeRenew, timeout: p.getRetryTimeout()}, make([]writer.Placement, len(b.items)), func(w *writer.Write) {
+		w.IsEnabled, w.IsBestEffort = func() bool { return true }, true
+		w.Start(func() { s.entryCount -= len(b.items) })
+	})
 }
 
-// selectRemainingClaims returns the authentic claims of remaining that this catalog has not issued since their id's withdrawal. It blocks.
-func (g *withdrawalPage) selectRemainingClaims(e *edit) []store.PendingWithdrawal {
-	selected := map[uint64]store.PendingWithdrawal{}
-	for named := range g.remaining {
-		withdrawal := g.sent[named.WithdrawnSerial]
-		_, isSent := g.sent[named.Serial]
-		isLater := withdrawal.NextSerial <= named.Serial && named.Serial < e.serial
-		claim := record.Claim{ClaimID: record.ClaimID{Provider: e.key.ID(), Serial: named.Serial}, Signature: named.Signature}
-		if !isSent && !isLater && claim.Verify(e.network.ID, withdrawal.Multihash) {
-			selected[named.Serial] = store.PendingWithdrawal{Provided: store.Provided{Multihash: withdrawal.Multihash, Serial: named.Serial}}
-		}
-	}
-	return slices.Collect(maps.Values(selected))
-}
-
-func (g *withdrawalPage) saveResults(done func(failedCount int)) {
+// saveResults decides by the newest policy, which the replies have brought to a peer that started with a stale one.
+func (g *withdrawalPage) saveResults(done func(failed []uint64)) {
 	p := g.provider
-	for key, stored := range p.storedSerials {
-		if _, exists := g.sent[key.serial]; exists && g.failed.contains(stored.serial) {
-			g.failed.add(key.serial)
+	var update store.WithdrawalUpdate
+	var failed []uint64
+	// No lease of a withdrawn id outlasts this, if the local clock is right or was at their signing.
+	maxExpiry := max(p.Router.Network.GetMaxExpiry(p.getNow()).UnixMilli(), p.highestExpiry)
+	for _, withdrawal := range g.pending {
+		isAwaited := false
+		for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
+			isAwaited = isAwaited || g.isAwaited(version, &withdrawal)
 		}
+		if !isAwaited || withdrawal.Expiry != 0 && p.hasPassed(withdrawal.Expiry) {
+			update.Ended = append(update.Ended, withdrawal.Serial)
+			continue
+		}
+		failed = append(failed, withdrawal.Serial)
+		if withdrawal.Expiry == 0 {
+			withdrawal.Expiry = maxExpiry
+		} else if withdrawal.Confirmed == g.sent[withdrawal.Serial].Confirmed {
+			continue
+		}
+		update.Changed = append(update.Changed, withdrawal)
 	}
-	confirmed := slices.DeleteFunc(slices.Clone(g.pending), func(withdrawal store.PendingWithdrawal) bool { return g.failed.contains(withdrawal.Serial) })
-	var added []store.PendingWithdrawal
+	if len(update.Ended)+len(update.Changed) == 0 {
+		done(failed)
+		return
+	}
 	difference := 0
-	p.editCatalog(func(e *edit) (err error) {
-		added = g.selectRemainingClaims(e)
-		difference, err = p.Catalog.UpdatePendingWithdrawals(confirmed, added)
+	p.editCatalog(func(*edit) (err error) {
+		difference, err = p.Catalog.UpdatePendingWithdrawals(update)
 		return err
 	}, func(err error) {
 		if err != nil {
 			p.reportCatalogError("cannot save the confirmed withdrawals", err)
-			done(len(g.pending))
+			done(append(failed, update.Ended...))
 			return
 		}
-		if p.withdrawals.pendingCount += difference; len(added) > 0 {
-			p.withdrawals.add(0, 0)
-		}
-		done(len(g.pending) - len(confirmed))
+		p.withdrawals.pendingCount += difference
+		done(failed)
 	})
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // withdrawalMode is announce.Provider.WithdrawWith or WithdrawAtExpiryWith.
-type withdrawalMode func(p *announce.Provider, editor store.Editor, multihashes [][]byte, done func(int, error))
+type withdrawalMode func(p *announce.Provider, editor store.Editor, multihashes [][]byte, done func(int, error)) (abandon func())
 
 // Withdraw removes any number of multihashes from the catalog, and from what running calls have
 // received for it. It returns how many were in either. The peer then has their holders hide the records.
@@ -49,8 +49,7 @@ func (n *Node) withdraw(ctx context.Context, group Group, mode withdrawalMode, m
 func (n *Node) withdrawFromCatalog(ctx context.Context, group Group, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
 		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
-			mode(n.peer.GetProvider(), group.getEditor(), chunk, done)
-			return nil
+			return mode(n.peer.GetProvider(), group.getEditor(), chunk, done)
 		})
 		if err != nil {
 			return withdrawnCount, err

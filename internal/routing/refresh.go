@@ -23,6 +23,8 @@ type refresh struct {
 	isRunning        bool
 	isWaitingForSeed bool
 	hasJoined        bool
+	// activeUntil is the uptime at which the last Activate ends.
+	activeUntil time.Duration
 	// needsSeeds makes the next refresh seed and walk, however complete the table seems.
 	needsSeeds bool
 	// isOutgrown makes a client's next refresh build its table again.

@@ -17,10 +17,21 @@ const (
 )
 
 // getActiveVersions returns the keyspaces whose tables are kept full: those
-// spoken here, and those that the policy makes this peer delegate to.
+// spoken here, those that the policy makes this peer delegate to, and those of Activate.
 func (r *Router) getActiveVersions() keyspace.Versions {
 	own, policy := r.config.Self.Versions, r.Directory.GetPolicy()
-	return own | policy.GetReadKeyspaces(own.Max()) | policy.GetWriteKeyspaces(own.Max())
+	versions := own | policy.GetReadKeyspaces(own.Max()) | policy.GetWriteKeyspaces(own.Max())
+	for _, s := range r.spaces {
+		if r.Uptime() < s.refresh.activeUntil {
+			versions |= keyspace.NewVersions(s.version)
+		}
+	}
+	return versions
+}
+
+// Activate keeps the table of version full for a refresh interval, even if the policy does not name that keyspace.
+func (r *Router) Activate(version keyspace.Version) {
+	r.getSpace(version).refresh.activeUntil = r.Uptime() + r.Network.RefreshInterval
 }
 
 // IsReady reports whether the peer has walked the base keyspace and still has

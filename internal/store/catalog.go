@@ -20,6 +20,22 @@ type PendingWithdrawal struct {
 	// NextSerial is the provider's next serial at the withdrawal, so it separates the earlier
 	// claims for the multihash from later ones. It is 0 if only this claim is withdrawn.
 	NextSerial uint64
+	// IsUrgent means that its call had at most MaxUrgentWithdrawalCount ids.
+	IsUrgent bool
+	// Confirmed has the keyspaces that need it no more.
+	Confirmed keyspace.Versions
+	// Expiry, in Unix milliseconds, is not before that of the claim's records. It is 0 until an attempt has failed.
+	Expiry int64
+}
+
+// MaxUrgentWithdrawalCount is about the ids whose withdrawal fits a request that waits for no throttle.
+const MaxUrgentWithdrawalCount = 256
+
+// WithdrawalUpdate changes pending withdrawals, whose serials are distinct.
+type WithdrawalUpdate struct {
+	// Added are ignored if their serials are pending, and Changed unless they are.
+	Added, Changed []PendingWithdrawal
+	Ended          []uint64
 }
 
 // Catalog is the content that a peer provides. No serial is 0.
@@ -50,9 +66,10 @@ type Catalog interface {
 	RemoveAndWithdraw(multihashes [][]byte, nextSerial uint64) (int, error)
 	// ListPendingWithdrawals returns up to maxCount, by ascending serial, from minSerial onwards.
 	ListPendingWithdrawals(minSerial uint64, maxCount int) ([]PendingWithdrawal, error)
-	// UpdatePendingWithdrawals deletes the serials of confirmed, and adds those of added that are
-	// not pending, atomically. The serials are distinct. It returns the change in their number.
-	UpdatePendingWithdrawals(confirmed, added []PendingWithdrawal) (int, error)
+	// GetPendingWithdrawals returns those that have one of serials, in that order.
+	GetPendingWithdrawals(serials []uint64) ([]PendingWithdrawal, error)
+	// UpdatePendingWithdrawals applies update atomically. It returns the change in their number.
+	UpdatePendingWithdrawals(update WithdrawalUpdate) (int, error)
 	// Withdraw is Remove for ids that lapse at their expiry. Unless expiry is 0, it
 	// keeps the items for ListWithdrawn, atomically.
 	Withdraw(multihashes [][]byte, expiry int64) (int, error)

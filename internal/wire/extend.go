@@ -25,6 +25,8 @@ type Extend struct {
 	Context Context
 	Bounds  record.Range
 	Leases  []*record.Lease
+	// Search may be nil. It accompanies withdrawals.
+	Search *ClaimSearch
 }
 
 // Code implements codec.Value.
@@ -32,6 +34,7 @@ func (m *Extend) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Bounds.Code(c)
 	codec.Pointers(c, &m.Leases, MaxExtendLeaseCount)
+	codec.Extension(c, claimSearchExtension, &m.Search)
 }
 
 // ClaimDigest is the count of a set of one provider's claims and the sum of their
@@ -78,11 +81,13 @@ type ExtendReply struct {
 	HasShortDeadline bool
 	// Withdrawals override the request's leases for some of the entries in Cells.
 	Withdrawals Withdrawals
-	// RemainingClaims answers the withdrawals among the request's leases.
+	// RemainingClaims answers the withdrawals among the leases of a request without a Search.
 	RemainingClaims []RemainingClaim
 	// StoredLeases answers an Extend without leases. It has the longest lease
 	// for each of the caller's latest address lists, whatever the request's Bounds.
 	StoredLeases *LeaseList
+	// Found answers the request's Search. It is nil if it would be empty.
+	Found *FoundClaims
 }
 
 // Code implements codec.Value.
@@ -94,6 +99,7 @@ func (m *ExtendReply) Code(c *codec.Codec) {
 	m.Withdrawals.Code(c)
 	codec.Slice(c, &m.RemainingClaims, MaxRemainingClaimCount)
 	codec.Optional(c, &m.StoredLeases)
+	codec.Extension(c, claimSearchExtension, &m.Found)
 }
 
 // LeaseList is leases of one provider.

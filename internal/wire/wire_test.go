@@ -164,6 +164,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		for i := range value.Indexes {
 			value.Symbols, value.Indexes[i] = append(value.Symbols, random.Uint64()), random.IntN(i+1)
 		}
+	case *ClaimSearch:
+		slices.Sort(value.Prefixes)
 	case *Read:
 		if !value.NeedsHashes() {
 			value.Salt = record.PageSalt{}
@@ -207,8 +209,13 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 
 // removeExtensions leaves a message of which no prefix is a valid one.
 func removeExtensions(message Message) {
-	if grant, isGrant := message.(*Grant); isGrant {
-		grant.FilterSuspension = nil
+	switch message := message.(type) {
+	case *Grant:
+		message.FilterSuspension = nil
+	case *Extend:
+		message.Search = nil
+	case *ExtendReply:
+		message.Found = nil
 	}
 }
 

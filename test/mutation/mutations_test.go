@@ -75,13 +75,14 @@ var mutations = []mutation{
 		{"internal/announce/rotation.go", "return delay > 0", "return delay > 0 && router.Uptime() > 15*time.Second"},
 	}},
 	{"the sending of withdrawals", "withdrawals", checker.RuleWithdrawnRecord, []replacement{
-		{"internal/announce/withdrawals.go", "p.withdrawals.add(removedCount, nextSerial)", "_ = nextSerial"},
+		{"internal/announce/withdrawals.go", "p.withdrawals.add(removedCount, nextSerial, urgent)", "_, _ = nextSerial, urgent"},
 	}},
 	{"the preference for withdrawals", "withdrawals", checker.RuleWithdrawnRecord, []replacement{
 		{"internal/record/lease.go", "return lease.IsWithdrawal", "return other.IsWithdrawal"},
 	}},
 	{"the exception for later announces", "withdrawals", checker.RuleStoredMissing, []replacement{
-		{"internal/announce/withdrawal_page.go", "!isSent && !isLater", "!isSent && (!isLater || true)"},
+		{"internal/announce/remaining_claims.go", "!isSent && !isLater", "!isSent && (!isLater || true)"},
+		{"internal/announce/remaining_claims.go", "Last: g.provider.lastSerial", "Last: 0"},
 	}},
 	{"claim signature", "forged-replies", checker.RuleForgedProvider, []replacement{
 		{"internal/lookup/collector.go", "claim.Verify(c.network, c.multihash)", "true"},

@@ -62,6 +62,12 @@ func (r Rule) IsExtended(t Tally) bool {
 	return r.IsConfirmed(t) && t.acknowledgedCount >= r.Quorums.GetMinMemberCount()
 }
 
+// HasReachedAll reports whether every server has acknowledged, in a view that has too few for IsConfirmed and no suspect.
+// That confirms no record, but leaves no holder without a lease or a withdrawal.
+func (r Rule) HasReachedAll(t Tally) bool {
+	return r.MemberCount > 0 && r.MemberCount < r.Quorums.GetMinMemberCount() && r.SuspectCount == 0 && t.acknowledgedCount >= r.MemberCount
+}
+
 // IsRaisedBySuspects reports whether suspects raise the quorum of a view that has enough members without them.
 func (r Rule) IsRaisedBySuspects() bool {
 	return r.SuspectCount > 0 && r.MemberCount < keyspace.ReplicaCount && r.MemberCount >= r.Quorums.GetMinMemberCount()

@@ -78,3 +78,18 @@ func TestVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAllServersOfASmallKeyspaceStandForAQuorum(t *testing.T) {
+	reachedCount := 0
+	visitTallies(func(rule Rule, tally Tally) {
+		if !rule.HasReachedAll(tally) {
+			return
+		}
+		if reachedCount++; tally.acknowledgedCount == 0 || tally.acknowledgedCount < rule.MemberCount+rule.SuspectCount || rule.IsConfirmed(tally) {
+			t.Fatalf("%+v has reached all under %+v, expected that only if every server has acknowledged and there is no quorum", tally, rule)
+		}
+	})
+	if reachedCount == 0 {
+		t.Error("no tally has reached all servers")
+	}
+}

@@ -35,6 +35,8 @@ type cell struct {
 	fullKeyIndexes []int
 	tally          confirm.Tally
 	isConfirmed    bool
+	// isHeld means that some server has shown digest.
+	isHeld bool
 	// leaseTally counts the replies to a write that sends only leases, whatever their digests.
 	leaseTally confirm.Tally
 }
@@ -208,7 +210,9 @@ func (a *regionAttempt) newExtend(leases []*record.Lease) wire.Extend {
 
 // extend sends the leases, and then the records of the cells whose digests differ.
 func (a *regionAttempt) extend(e *exchange, share []*cell) {
-	e.extend(a.newExtend(a.leases), len(a.indexes), func(digests []wire.CellDigest, err error) {
+	request := a.newExtend(a.leases)
+	request.Search = a.write.newClaimSearch(share)
+	e.extend(request, len(a.indexes), func(digests []wire.CellDigest, err error) {
 		if err != nil {
 			a.finishServer()
 			return
@@ -216,8 +220,10 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		a.hasHolder = a.hasHolder || len(digests) > 0
 		var equal, different []*cell
 		for _, c := range share {
+			hasDigest := slices.Contains(digests, c.digest)
+			c.isHeld = c.isHeld || hasDigest
 			// Without a view there is nothing to compare, and the leases were the point.
-			if a.write.Mode == ModeExtend || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
+			if a.write.Mode == ModeExtend || hasDigest || a.view == nil && len(digests) > 0 {
 				equal = append(equal, c)
 			} else if !e.hasRegionBounds {
 				different = append(different, c)
@@ -273,12 +279,17 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 	}
 }
 
-// addLeaseReceipt sets IsExtended.
+// addLeaseReceipt sets IsExtended and HasReachedAll.
 func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
 	for _, c := range cells {
-		if c.leaseTally.Add(receipt.IsAcknowledged, receipt.IsSettled); a.getRule().IsExtended(c.leaseTally) {
-			for _, index := range c.indexes {
-				a.write.Placements[index].IsExtended = !a.write.Placements[index].IsWithdrawn
+		c.leaseTally.Add(receipt.IsAcknowledged, receipt.IsSettled)
+		isExtended, hasReachedAll := a.getRule().IsExtended(c.leaseTally), a.getRule().HasReachedAll(c.leaseTally)
+		if !isExtended && !hasReachedAll {
+			continue
+		}
+		for _, index := range c.indexes {
+			if placed := &a.write.Placements[index]; !placed.IsWithdrawn {
+				placed.IsExtended, placed.HasReachedAll = placed.IsExtended || isExtended, hasReachedAll
 			}
 		}
 	}

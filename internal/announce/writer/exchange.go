@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wayfern/wayfern/internal/announce/confirm"
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -26,7 +27,7 @@ type round struct {
 	onReply func()
 	// onWithdrawals and onRemainingClaims, if not nil, get those fields of each reply, before its receipt counts.
 	onWithdrawals     func(wire.Withdrawals)
-	onRemainingClaims func([]wire.RemainingClaim)
+	onRemainingClaims func(reply *wire.ExtendReply, isSearchPostponed bool)
 }
 
 // isSuperseded reports whether a newer view of the region is known.
@@ -80,6 +81,8 @@ type exchange struct {
 	// hasRegionBounds means that the last Extend named the whole region instead of its records'
 	// offsets, which the policy, or a newer one, may hide. The reply's digests may then count other records.
 	hasRegionBounds bool
+	// isSearchPostponed means that it has also left out its Search, only because the policy was unchecked.
+	isSearchPostponed bool
 }
 
 func (r *round) newExchange(server identity.Endpoint) *exchange {
@@ -102,15 +105,20 @@ func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire
 	for _, lease := range message.Leases {
 		r.size += getLeaseSize(lease)
 	}
+	if message.Search != nil {
+		r.hasPrefixes = len(message.Search.Prefixes) > 0
+		r.size += codec.GetSize(message.Search)
+	}
 	r.newMessage = func(context wire.Context) wire.Message {
 		sent := message
 		sent.Context = context
 		canDisclose := e.router.Policy.IsChecked() && e.router.Directory.GetPolicy().Required.Contains(keyspace.BaseVersion)
 		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !canDisclose; e.hasRegionBounds {
-			if sent.Bounds = (record.Range{}); e.view != nil {
+			if sent.Bounds, sent.Search = (record.Range{}), nil; e.view != nil {
 				sent.Bounds = record.NewPrefixRange(e.view.Prefix)
 			}
 		}
+		e.isSearchPostponed = e.hasRegionBounds && r.hasPrefixes && e.isRequired()
 		return &sent
 	}
 	e.send(r)
@@ -158,7 +166,7 @@ func (e *exchange) handleReply(r *request, message wire.Message) {
 	case *wire.ExtendReply:
 		e.received, receipt, cells, withdrawals = &reply.Context, reply.Receipt, reply.Cells, reply.Withdrawals
 		if e.hasShortDeadline = reply.HasShortDeadline; e.onRemainingClaims != nil {
-			e.onRemainingClaims(reply.RemainingClaims)
+			e.onRemainingClaims(reply, e.isSearchPostponed)
 		}
 	default:
 		r.done(nil, fmt.Errorf("peer %s answered a write with %T", e.server.ID, message))

@@ -57,6 +57,8 @@ type outboundRequest struct {
 	build             func() wire.Message
 	// hasOnlyLeases means that the request reveals no multihash.
 	hasOnlyLeases bool
+	// hasPrefixes means that it has key prefixes, which build leaves out unless the policy is checked.
+	hasPrefixes bool
 	// isPolicyExempt means that its server may know its keys under any policy.
 	isPolicyExempt bool
 	// extraTimeout is added to the timeout that follows from recordCount.
@@ -177,12 +179,13 @@ func (s *sender) needsPolicyCheck(r *outboundRequest) bool {
 
 // call repeats the policy check of the operation if that has lapsed while r waited.
 func (s *sender) call(r *outboundRequest, release func()) {
-	if !s.needsPolicyCheck(r) || !s.isEnabled() || s.router.Policy.IsChecked() {
+	prefersCheck := r.hasPrefixes && s.keyspace == keyspace.BaseVersion && s.isRequired()
+	if !s.needsPolicyCheck(r) && !prefersCheck || !s.isEnabled() || s.router.Policy.IsChecked() {
 		s.callIfEnabled(r, release)
 		return
 	}
 	s.router.Policy.Check(func(isChecked bool) {
-		if isChecked && !s.isStopped {
+		if (isChecked || prefersCheck) && !s.isStopped {
 			s.callIfEnabled(r, release)
 		} else {
 			s.failUnsent(r, release, errPolicyUnchecked)

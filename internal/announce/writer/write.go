@@ -51,6 +51,8 @@ type Placement struct {
 	IsWithdrawn bool
 	// IsExtended means that a write that sends only leases was acknowledged by a quorum that has 3 holders of any confirmed record.
 	IsExtended bool
+	// HasReachedAll means that such a write was acknowledged by every server of a keyspace that is too small for a quorum.
+	HasReachedAll bool
 }
 
 // NeedsRetry reports whether the write has failed for a record that is still provided.
@@ -89,8 +91,10 @@ type Write struct {
 	OnServer func(identity.Endpoint)
 	// OnMostlySent, if not nil, may run before the write ends, once only the slower half of each region's servers is left.
 	OnMostlySent func()
-	// OnRemainingClaims, if not nil, gets those of each reply to withdrawals. They are not verified.
-	OnRemainingClaims func([]wire.RemainingClaim)
+	// BeforeSend, if not nil, precedes each attempt that has servers, which sends nothing unless done gets nil.
+	BeforeSend func(hasEntries bool, done func(error))
+	// Search is nil unless Leases are withdrawals.
+	Search *ClaimSearch
 	// CallTime, if not 0, is the uptime at which the write's call began. It is the rank at busy servers, where a
 	// write that a new policy has added to an old call would otherwise wait behind all younger calls.
 	CallTime time.Duration
@@ -107,6 +111,8 @@ type Write struct {
 	lingering        []*regionAttempt
 	// HasPushed means that some server was sent a record.
 	HasPushed bool
+	// MayLackRecords means that no server has shown the digest of some replica set.
+	MayLackRecords bool
 	// withdrawals has those that addWithdrawals has applied.
 	withdrawals map[record.LeaseID]*record.Lease
 	// Refusal is the latest one of any server.
@@ -278,7 +284,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}
-	a.onWithdrawals, a.onRemainingClaims = w.addWithdrawals, w.OnRemainingClaims
+	a.onWithdrawals, a.onRemainingClaims = w.addWithdrawals, w.addRemainingClaims
 	a.onHalfFinished = onHalfFinished
 	a.onRefusal = func(err error) { w.Refusal = err }
 	isKnownEmpty := previous.hasDifference && !previous.canPush && !previous.hasHolder && w.Mode != ModeExtend
@@ -295,6 +301,22 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 		}
 	}
 	a.done = func() { w.retryRegion(a, done) }
+	if w.BeforeSend == nil || len(servers) == 0 {
+		w.startAttempt(a, servers)
+		return
+	}
+	w.BeforeSend(a.canPush, func(err error) {
+		if err != nil {
+			w.Refusal = err
+			w.Router.AfterFunc(0, done)
+		} else {
+			w.startAttempt(a, servers)
+		}
+	})
+}
+
+func (w *Write) startAttempt(a *regionAttempt, servers []identity.Endpoint) {
+	indexes := a.indexes
 	start := func() {
 		switch {
 		case a.hasTransferTimedOut || a.failedIntent != nil && a.isSuperseded():
@@ -328,6 +350,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}
+	w.MayLackRecords = w.MayLackRecords || slices.ContainsFunc(a.cells, func(c *cell) bool { return !c.isHeld })
 	if len(remaining) > 0 {
 		w.SuspectsError = a.newSuspectsError()
 	}

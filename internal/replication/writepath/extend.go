@@ -121,7 +121,7 @@ func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Va
 func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, deadlines replica.Deadlines, reply *wire.ExtendReply, visit func(keyspace.Position)) error {
 	finder, leases := view.NewCellFinder(v), record.NewLeaseIndex(request.Leases)
 	var digests []wire.CellDigest
-	var entries extendedEntries
+	entries := extendedEntries{search: request.Search}
 	first, last := request.Bounds.GetOffsets()
 	err := h.Records.ScanProviderIndex(provider, first, last, func(entry *store.IndexEntry) bool {
 		position, claim := record.GetFirstPosition(entry.Offset), record.ClaimID{Provider: provider, Serial: entry.Serial}
@@ -146,6 +146,9 @@ func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.E
 	}
 	if err == nil {
 		reply.RemainingClaims, err = h.listRemainingClaims(entries.sharedKeys)
+	}
+	if err == nil {
+		reply.Found, err = h.readFoundClaims(entries.found)
 	}
 	return err
 }

@@ -25,9 +25,12 @@ func (h *WriteHandler) findWithdrawals(claims []record.ClaimID) (wire.Withdrawal
 
 // extendedEntries takes a provider's entries in ascending order of ID, each with the lease that an Extend has for it.
 type extendedEntries struct {
+	// search is that of the request. found has its entries, up to one more than a reply takes.
+	search *wire.ClaimSearch
+	found  []store.IndexEntry
 	// overridden has the claims under an ordinary lease that a stored withdrawal covers.
 	overridden []record.ClaimID
-	// sharedKeys has a withdrawn entry for each key that has one without a lease in the request too.
+	// sharedKeys has a withdrawn entry for each key that has a live one without a lease in the request too. It is empty with a search.
 	sharedKeys []store.IndexEntry
 
 	// offset is that of the last entry. withdrawn is an entry there if hasWithdrawn.
@@ -43,6 +46,11 @@ func (e *extendedEntries) add(entry *store.IndexEntry, claim record.ClaimID, lea
 	}
 	wasShared := e.hasWithdrawn && e.hasUncovered
 	switch {
+	case lease == nil && entry.IsWithdrawn:
+	case lease == nil && e.search != nil:
+		if len(e.found) <= wire.MaxRemainingClaimCount && isSearched(e.search, entry) {
+			e.found = append(e.found, *entry)
+		}
 	case lease == nil:
 		e.hasUncovered = true
 	case lease.IsWithdrawal:
@@ -53,6 +61,24 @@ func (e *extendedEntries) add(entry *store.IndexEntry, claim record.ClaimID, lea
 	if e.hasWithdrawn && e.hasUncovered && !wasShared {
 		e.sharedKeys = append(e.sharedKeys, e.withdrawn)
 	}
+}
+
+func isSearched(search *wire.ClaimSearch, entry *store.IndexEntry) bool {
+	_, hasPrefix := slices.BinarySearch(search.Prefixes, wire.NewKeyPrefix(entry.Offset))
+	return hasPrefix && (entry.Serial < search.Skipped.First || entry.Serial > search.Skipped.Last)
+}
+
+// readFoundClaims returns nil if there are no entries. It blocks.
+func (h *WriteHandler) readFoundClaims(entries []store.IndexEntry) (*wire.FoundClaims, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	found := &wire.FoundClaims{IsTruncated: len(entries) > wire.MaxRemainingClaimCount}
+	return found, h.Records.ReadIndexed(entries, 0, func(r *record.Record) bool {
+		claim := &r.Entry.Claim
+		found.Claims = append(found.Claims, wire.FoundClaim{Prefix: wire.NewKeyPrefix(record.GetOffset(r.Position)), Serial: claim.Serial, Signature: claim.Signature})
+		return len(found.Claims) < wire.MaxRemainingClaimCount
+	})
 }
 
 // listRemainingClaims returns the live claims that have the key and the provider of one of withdrawn. It blocks.

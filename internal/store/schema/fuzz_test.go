@@ -73,14 +73,17 @@ func FuzzCatalogRows(f *testing.F) {
 	storetest.RequireNoError(f, err)
 	_, addErr := catalog.Add(multihashes[:3], 1, []byte("state"))
 	_, indexErr := catalog.UpdateIndex(v2.Scheme{})
-	_, removeErr := catalog.Remove(multihashes[:1])
-	storetest.RequireNoError(f, errors.Join(addErr, indexErr, removeErr))
+	_, removeErr := catalog.RemoveAndWithdraw(multihashes[:1], 4)
+	storetest.RequireNoError(f, errors.Join(addErr, indexErr, removeErr, catalog.AddRequests([]uint64{2}, 7)))
 	fuzzRows(f, database, "a catalog", func(damaged kv.Database) {
 		catalog, err := schema.OpenCatalog(damaged)
 		if err != nil {
 			return
 		}
 		_, _ = catalog.Get(multihashes)
+		_, _ = catalog.ListPendingWithdrawals(0, 9)
+		_, _ = catalog.GetRequests([]uint64{2})
+		_ = catalog.AddRequests([]uint64{2, 3}, 8)
 		_ = catalog.ScanSerials(record.SerialRange{Last: 1 << 63}, func(record.SerialRange) bool { return true })
 		_, _ = catalog.Add(multihashes[2:], 4, nil)
 		_, _ = catalog.Remove(multihashes[1:2])

@@ -191,7 +191,7 @@ func (g group) Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]ui
 
 func (g group) RemoveAndWithdraw(multihashes [][]byte, nextSerial uint64) (int, error) {
 	return g.catalog.removeItems(g.scope, multihashes, func(batch *kv.Batch, item store.Provided) {
-		setPendingWithdrawal(batch, store.PendingWithdrawal{Provided: item, NextSerial: nextSerial})
+		setPendingWithdrawal(batch, store.PendingWithdrawal{Provided: item, NextSerial: nextSerial, IsUrgent: len(multihashes) <= store.MaxUrgentWithdrawalCount})
 	})
 }
 

@@ -125,13 +125,17 @@ func TestPendingWithdrawalsSurviveAReopening(t *testing.T) {
 			t.Fatalf("RemoveAndWithdraw returned %d and %v, expected 2", count, err)
 		}
 		newPending := func(index int, serial, nextSerial uint64) store.PendingWithdrawal {
-			return store.PendingWithdrawal{Provided: store.Provided{Multihash: multihashes[index], Serial: serial}, NextSerial: nextSerial}
+			return store.PendingWithdrawal{Provided: store.Provided{Multihash: multihashes[index], Serial: serial}, NextSerial: nextSerial, IsUrgent: nextSerial != 0}
 		}
 		catalog = open()
-		difference, err := catalog.UpdatePendingWithdrawals([]store.PendingWithdrawal{newPending(0, 5, 8)}, []store.PendingWithdrawal{newPending(0, 2, 0), newPending(2, 7, 0)})
+		changed := newPending(2, 7, 8)
+		changed.Confirmed, changed.Expiry = keyspace.NewVersions(keyspace.BaseVersion), 9000
+		difference, err := catalog.UpdatePendingWithdrawals(store.WithdrawalUpdate{Ended: []uint64{5}, Changed: []store.PendingWithdrawal{changed, newPending(1, 6, 8)}})
+		storetest.RequireNoError(t, err)
+		addedCount, err := catalog.UpdatePendingWithdrawals(store.WithdrawalUpdate{Added: []store.PendingWithdrawal{newPending(0, 2, 0), newPending(2, 7, 0)}})
 		storetest.RequireNoError(t, err)
 		pending, err := catalog.ListPendingWithdrawals(0, 9)
-		if expected := []store.PendingWithdrawal{newPending(0, 2, 0), newPending(2, 7, 8)}; err != nil || difference != 0 || catalog.GetCount() != 1 || !reflect.DeepEqual(pending, expected) {
+		if expected := []store.PendingWithdrawal{newPending(0, 2, 0), changed}; err != nil || difference != -1 || addedCount != 1 || catalog.GetCount() != 1 || !reflect.DeepEqual(pending, expected) {
 			t.Errorf("pending withdrawals are %+v with error %v after a change of %d, expected %+v", pending, err, difference, expected)
 		}
 	})

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -56,4 +59,28 @@ func TestRequestInABackupDoesNotUndoALaterWithdrawal(t *testing.T) {
 	n.Run(2 * n.Config.RecordLifetime)
 	n.ExpectAbsent(contents[:2])
 	n.ExpectFound(contents[2:], provider)
+}
+
+func TestRestoredOldProviderAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	n.WaitForNewOnly()
+	n.Run(2 * n.Config.MembershipLease)
+	provider := n.OldClient
+	contents := n.Store(provider, 6)
+	n.Run(3 * n.Config.ProbeInterval)
+	backup := provider.Disk.CopyFiles()
+	withdrawAndWait(n, provider, contents[:3])
+	provider.Crash()
+	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
+		n.MustExecute(policy.CommandStepBack)
+		n.WaitForReportedPhase(phase)
+	}
+	n.MustExecute(policy.CommandResumeOldWrites)
+	n.WaitForPolicy("v1 alone is required", func(p *policy.Policy) bool { return p.Required == keyspace.NewVersions(simtest.OldVersion) })
+	n.Run(2 * n.Config.MembershipLease)
+	provider.Disk = backup
+	provider.Start()
+	n.Run(time.Minute)
+	expectNoLiveCopy(n, contents[:3])
+	n.ExpectFound(contents[3:], provider)
 }
