@@ -159,3 +159,22 @@ func TestDowngradedProviderFindsASparseV2(t *testing.T) {
 	withdrawAndWait(n, n.NewClient, contents)
 	expectNoLiveCopy(n, contents)
 }
+
+func TestRestoredProviderWithdrawsInV1WhatItWroteAfterItsBackup(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	provider := n.AddPeer(config.RoleClient, simtest.NewVersion)
+	n.Store(provider, 1)
+	backup := provider.Disk.CopyFiles()
+	provider.Crash()
+	provider.Start()
+	later := n.Store(provider, 3)
+	expectCopiesIn(n, simtest.OldVersion, later[0])
+	provider.Crash()
+	n.WaitForNewOnly()
+	stepBackFromNewOnly(n) // old readers are served, and v1 is not written
+	provider.Disk = backup
+	provider.Start()
+	provideAgain(n, provider, later)
+	withdrawAndWait(n, provider, later)
+	expectNoLiveCopy(n, later)
+}
