@@ -40,6 +40,8 @@ spec:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule
+          # Otherwise a control-plane or cordoned node counts as empty, and limits every other node to one pod.
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {app: wayfern, role: coordinator}
       containers:
@@ -117,6 +119,8 @@ spec:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule
+          # Otherwise a control-plane or cordoned node counts as empty, and limits every other node to one pod.
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {app: wayfern, role: server}
       containers:

@@ -911,3 +911,7 @@ The verdicts are those of a model that did not write the changes.
 | `TestRoutingMapsEveryOutcome`, `TestListThatIsCutShortIsMarkedPartial`, `TestStreamWhoseNewerAddressesFailTheFilterIsPartial` | They run on a simulated clock, which decides whether NDJSON becomes a stream. | Not reviewed. |
 | `TestPartialListIsMarkedAndNotCached` | NDJSON that is sent whole has the mark as a header. | Not reviewed. |
 | `TestNginxCachesTheRepliesToBoxoAndHelia` | It repeats its requests until two are hits, since a slow lookup is not cached. | Not reviewed. |
+
+## The return to an earlier release
+
+The reproduction of [bug 367](bug-367-return-step-cannot-work.md) ran the step that has been removed. Its replacement runs the new step, and requires confirmed writes and all ids found. Not reviewed.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -29,10 +30,37 @@ func NewLossCommand(summary string, unsigned *policy.Command, preview LossPrevie
 				return err
 			}
 		}
+		if unsigned.Kind == policy.CommandWaive && unsigned.Prefix.Len() == 0 {
+			return o.waiveAllKeys(command, *unsigned)
+		}
 		return o.executeAndReport(command, *unsigned)
 	})
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not show what is given up, and do not ask")
 	return command
+}
+
+// waiveAllKeys also declares the suspects crashed, because their holds protect only records that the waiver
+// gives up. That takes commands of its own: logs have earlier waivers, which must replay with the same effect.
+func (o *operator) waiveAllKeys(command *cobra.Command, waiver policy.Command) error {
+	ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
+	defer cancel()
+	suspects, err := o.client.ListServers(ctx, httpapi.ServerFilter{States: []string{"suspected"}})
+	if err != nil {
+		return err
+	}
+	if err := o.executeAndReport(command, waiver); err != nil {
+		return err
+	}
+	for servers := range slices.Chunk(suspects.Servers, policy.MaxSelectionLength) {
+		selection := &policy.Selection{}
+		for _, server := range servers {
+			selection.Servers = append(selection.Servers, server.ID)
+		}
+		if _, err := o.execute(command.Context(), policy.Command{Kind: policy.CommandDeclareServersCrashed, Selection: selection}); err != nil {
+			return fmt.Errorf("declare %d suspects crashed; repeating the command is safe: %w", len(servers), err)
+		}
+	}
+	return nil
 }
 
 // confirmLosses repeats preview after the answer, because the prompt has no timeout.

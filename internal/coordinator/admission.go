@@ -18,8 +18,11 @@ import (
 // server gains a routable address only with one. A server that has such an address in the roster
 // was admitted before, with a certificate or without, and only a revocation refuses it.
 
-// findLastListing reports whether any keyspace has listed id within the horizon, and whether its last address there is routable.
+// findLastListing reports whether any keyspace has listed id within the horizon, also before a rebuild, and whether its last address there is routable.
 func (l *leader) findLastListing(id identity.PeerID) (isKnown, isRoutable bool) {
+	if l.roster.IsFormerMember(id) {
+		return true, true
+	}
 	for _, membership := range l.roster.GetMemberships() {
 		if server := membership.FindServer(id); server != nil {
 			isKnown, isRoutable = true, isRoutable || admission.IsRoutable(server.GetEndpoint().Address)

@@ -125,7 +125,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	c.configuration, c.onRevision = membership.NewConfiguration(c.network), config.OnRevision
 	c.configuration.Logger, c.configuration.OnChange = c.logger, c.applyRevision
 	c.processID = (h.Random().Uint64() ^ uint64(h.Now().UnixNano())) | 1
-	c.witnesses = witnesses{members: map[identity.PeerID]view.Epoch{}, others: map[identity.PeerID]view.Epoch{}, addresses: map[identity.PeerID]netip.AddrPort{}, startTime: h.Uptime()}
+	c.witnesses = witnesses{members: map[identity.PeerID]view.Epoch{}, others: map[identity.PeerID]view.Epoch{}, addresses: map[identity.PeerID]netip.AddrPort{}, viewSources: map[uint16]identity.Endpoint{}, startTime: h.Uptime()}
 	savedRevisions, hasHistory := c.loadRevisions(config.State)
 	var err error
 	c.node, err = consensus.New(consensus.Config{

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -64,8 +65,12 @@ func (c *Coordinator) Rebuild(authorized *config.Revision, done func(error)) {
 		return
 	}
 	c.rebuildPlan = nil
+	c.fetchLastViews(func(views lastViews) { c.runRebuild(plan, authorized, views, done) })
+}
+
+func (c *Coordinator) runRebuild(plan *RebuildPlan, authorized *config.Revision, views lastViews, done func(error)) {
 	c.surveyNetwork(func(survey RebuildSurvey) { // the operator may have taken long to confirm
-		failure := c.checkRebuild(&survey, &plan.Request)
+		failure := cmp.Or(c.checkRebuild(&survey, &plan.Request), c.checkLastViews(views))
 		if failure == nil && c.configuration.GetSequence() != plan.baseSequence {
 			failure = wire.NewFailure(wire.FailureRefused, "the plan follows revision %d, but revision %d is in force; repeat the command", plan.baseSequence, c.configuration.GetSequence())
 		}
@@ -75,7 +80,7 @@ func (c *Coordinator) Rebuild(authorized *config.Revision, done func(error)) {
 		}
 		signed := *authorized
 		signed.Certificate = identity.Certificate{{Index: c.index, Signature: c.key.Sign(signed.NewPreimage(c.network.ID))}}
-		snapshot, err := c.roster.EncodeRebuild(c.configuration.GetChain().GetRevisions().Extend(&signed), survey.Policy)
+		snapshot, err := c.roster.EncodeRebuild(c.configuration.GetChain().GetRevisions().Extend(&signed), survey.Policy, views.listMembers())
 		if err != nil {
 			done(wire.NewFailure(wire.FailureInternal, "encode the rebuilt roster: %v", err))
 			return

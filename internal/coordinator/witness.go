@@ -33,6 +33,8 @@ type witnesses struct {
 	members, others map[identity.PeerID]view.Epoch
 	// addresses has the advertised ones of up to maxSurveyedCount of them.
 	addresses map[identity.PeerID]netip.AddrPort
+	// viewSources has the latest caller in each part of the keyspace, by getViewSourceIndex.
+	viewSources map[uint16]identity.Endpoint
 	// startTime is that of this process.
 	startTime time.Duration
 }
@@ -55,7 +57,11 @@ func (c *Coordinator) recordWitness(id identity.PeerID, request *wire.Renew) {
 	if _, isKnown := epochs[id]; isKnown || len(epochs) < maxWitnessCount {
 		epochs[id] = max(epochs[id], request.GetKnownEpoch(), 1)
 	}
-	if _, isKnown := c.witnesses.addresses[id]; (isKnown || len(c.witnesses.addresses) < maxSurveyedCount) && checkRenew(request) == nil {
+	if checkRenew(request) != nil {
+		return
+	}
+	c.witnesses.viewSources[getViewSourceIndex(id)] = getListedEndpoint(id, request)
+	if _, isKnown := c.witnesses.addresses[id]; isKnown || len(c.witnesses.addresses) < maxSurveyedCount {
 		c.witnesses.addresses[id] = getListedEndpoint(id, request).Address
 	}
 }
@@ -65,6 +71,7 @@ func (c *Coordinator) forgetWitnesses() {
 	if !c.needsWitnesses() {
 		clear(c.witnesses.members)
 		clear(c.witnesses.others)
+		clear(c.witnesses.viewSources)
 		if c.roster.GetMembership(keyspace.BaseVersion).GetMemberCount() > 0 { // a repeated rebuild needs some servers to ask
 			clear(c.witnesses.addresses)
 		}

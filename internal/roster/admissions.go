@@ -132,6 +132,9 @@ func (a *Admissions) applyRevocation(revocation *admission.Revocation) {
 
 // pruneAdmissions forgets the certificates of the servers that no keyspace has listed since the floor.
 func (r *Roster) pruneAdmissions() {
+	if r.formerMembers != nil && r.formerMembers.rebuildEpoch < r.floor {
+		r.formerMembers = nil
+	}
 	for id, server := range r.admissions.certified {
 		if server.epoch < r.floor && !slices.ContainsFunc(r.memberships[:], func(m *Membership) bool { return m.byID[id] != nil }) {
 			r.admissions.remove(id)

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
@@ -12,7 +13,8 @@ import (
 // r may be stale or empty, so no proof of absence may depend on it: the new history has no view
 // before the rebuild, and every server rejoins without coverage. The members and suspects of r are
 // kept, so that those that do not rejoin count in the write quorum and are judged as losses.
-func (r *Roster) EncodeRebuild(revisions config.Revisions, latest policy.Policy) ([]byte, error) {
+// shownMembers, from the servers' last views, only keep their admission.
+func (r *Roster) EncodeRebuild(revisions config.Revisions, latest policy.Policy, shownMembers []identity.Endpoint) ([]byte, error) {
 	epoch := view.Epoch(revisions.GetLatest().RebuildEpoch)
 	rebuilt := New(r.parameters)
 	rebuilt.configuration = configuration{revisions: revisions, revisionEpoch: epoch, proposalEpoch: epoch}
@@ -46,6 +48,6 @@ func (r *Roster) EncodeRebuild(revisions config.Revisions, latest policy.Policy)
 			return nil, err
 		}
 	}
-	rebuilt.admissions = r.admissions // after Apply, which would prune them
+	rebuilt.inheritAdmissions(r, shownMembers, epoch) // after Apply, which would prune them
 	return rebuilt.Encode(), nil
 }

@@ -41,7 +41,9 @@ type Roster struct {
 	configuration    configuration
 	leasePeriods     leasePeriods
 	admissions       Admissions
-	legacyDeadline   record.LegacyDeadline
+	// formerMembers is nil unless a rebuild within the horizon has some.
+	formerMembers  *formerMembers
+	legacyDeadline record.LegacyDeadline
 	// filterSuspension is nil until the filter horizon is first suspended.
 	filterSuspension *filterSuspension
 }

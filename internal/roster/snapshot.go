@@ -51,6 +51,7 @@ func (r *Roster) code(c *codec.Codec) {
 	codec.Extension(c, filterHorizonExtension, &r.filterSuspension)
 	r.codeWaivedServers(c)
 	r.codeSmallViews(c)
+	codec.Extension(c, formerMembersExtension, &r.formerMembers)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

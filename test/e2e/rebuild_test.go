@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -68,4 +69,30 @@ func TestCoordinatorsAreRebuiltFromAStaleSurvivor(t *testing.T) {
 	}
 	network.waitUntilStable()
 	requireFound(t, records, readers...)
+}
+
+func TestWaiverAfterASiteLossAndARebuildEndsItsHolds(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 12 --clients 1 --coordinators 3 --upgraded 1 --hold")
+	client, coordinators, servers := network.getPeers(roleClient)[0], network.getPeers(roleCoordinator), network.getPeers(roleServer)
+	records := provideRecords(t, 5, client)
+	network.sendSignal(syscall.SIGKILL, coordinators[1:]...)
+	network.sendSignal(syscall.SIGKILL, servers[:3]...)
+	waitUntil(t, func() error { // the command is refused until the leases have ended
+		_, err := workspace.Binaries.RunChecked(newCommandContext(t), newVersion, "network", "rebuild", "--yes", "--api", coordinators[0].API, "--operator-key", network.getStatus().OperatorKey)
+		return err
+	})
+	network.runDevnet("start", coordinators[1:].Names()...)
+	waitUntil(t, func() error {
+		list, err := client.NewClient().ListServers(newCommandContext(t), httpapi.ServerFilter{})
+		if err == nil && (list.Counts["suspected"] != 3 || list.Counts["active"] != 9) {
+			err = fmt.Errorf("the servers are %v, expected 3 suspects and 9 active ones", list.Counts)
+		}
+		return err
+	})
+	network.runOperatorCommand("membership", "waive", "--yes")
+	for range 8 {
+		waitUntil(t, func() error { return findCID(t, client, newCID(), shortFindTimeout).Check(lookup.NotFound) })
+	}
+	requireFound(t, records, client)
 }
