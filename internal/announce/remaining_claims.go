@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -13,6 +14,21 @@ import (
 // A user withdraws an id, and a withdrawal ends one serial. Holders may have further claims of the provider for that id: from
 // before a withdrawal at expiry, from a run whose catalog is lost, or in place of one that a full key refused. They name those,
 // and the provider adds a pending withdrawal for each that is authentic and does not belong to a later announce.
+
+// noteRemovalAtExpiry follows such a removal. The running announces may still send the claims of its ids.
+func (p *Provider) noteRemovalAtExpiry() {
+	p.withdrawals.overtakenRows = slices.Collect(p.backlog.Select(backlog.Sending, wholeCatalog))
+}
+
+// findFirstOvertakenSerial returns at most the serial of any claim that has left the catalog at expiry and may yet reach holders, or 0.
+func (p *Provider) findFirstOvertakenSerial() (serial uint64) {
+	for row := range p.backlog.Select(backlog.Sending, wholeCatalog) {
+		if slices.Contains(p.withdrawals.overtakenRows, row) {
+			serial = backlog.GetEarlier(serial, row.Serials.First)
+		}
+	}
+	return serial
+}
 
 // newSearch asks for the claims under the keys of items, apart from those that are later than all their withdrawals.
 func (g *withdrawalPage) newSearch(items []store.Provided) *writer.ClaimSearch {

@@ -28,6 +28,8 @@ type withdrawalPage struct {
 	pending  []store.PendingWithdrawal
 	// sent has pending, and the stored claims that stand for them, by serial.
 	sent map[uint64]store.PendingWithdrawal
+	// overtakenSerial is findFirstOvertakenSerial at the start. A withdrawal that follows it must repeat its search.
+	overtakenSerial uint64
 	// unusable has the keyspaces in which the page has found too few servers for any write.
 	unusable keyspace.Versions
 	// remaining has the unverified claims that holders have named, and that are not saved yet.
@@ -36,6 +38,7 @@ type withdrawalPage struct {
 
 func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdrawalPage {
 	g := &withdrawalPage{provider: p, pending: slices.Clone(pending), sent: map[uint64]store.PendingWithdrawal{}, remaining: map[wire.RemainingClaim]bool{}}
+	g.overtakenSerial = p.findFirstOvertakenSerial()
 	for _, withdrawal := range pending {
 		g.sent[withdrawal.Serial] = withdrawal
 	}
@@ -116,7 +119,8 @@ func (g *withdrawalPage) markConfirmed(version keyspace.Version, delivered seria
 	for index := range g.pending {
 		withdrawal := &g.pending[index]
 		stored, hasStoredClaim := g.provider.storedSerials[itemKey{version, withdrawal.Serial}]
-		if delivered.contains(withdrawal.Serial) && (!hasStoredClaim || delivered.contains(stored.serial)) {
+		isSearchFinal := g.overtakenSerial == 0 || withdrawal.NextSerial <= g.overtakenSerial
+		if isSearchFinal && delivered.contains(withdrawal.Serial) && (!hasStoredClaim || delivered.contains(stored.serial)) {
 			withdrawal.Confirmed |= keyspace.NewVersions(version)
 		}
 	}

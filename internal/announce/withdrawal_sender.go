@@ -39,6 +39,8 @@ type withdrawalSender struct {
 	firstAttemptCount int
 	// retries sends failed, and bulk the rest of the catalog's table.
 	retries, bulk withdrawalLane
+	// overtakenRows has the Sending rows at the last withdrawal at expiry.
+	overtakenRows []*backlog.Row
 	// entryCount is the ids of the running calls of sendWithdrawnEntries.
 	entryCount int
 }

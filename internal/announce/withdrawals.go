@@ -51,6 +51,9 @@ func (p *Provider) WithdrawAtExpiryWith(editor store.Editor, multihashes [][]byt
 		removedCount, err = editor.Withdraw(multihashes, finalExpiry)
 		return err
 	}, func(err error) {
+		if removedCount > 0 || err != nil {
+			p.noteRemovalAtExpiry()
+		}
 		if finalExpiry != 0 {
 			p.finalLeases.schedulePass()
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -116,4 +117,23 @@ func TestFaultyReplicaCannotKeepAWithdrawalPending(t *testing.T) {
 	if n.Run(time.Second); requestCount != 2 {
 		t.Errorf("the replica got %d requests, expected one in each keyspace", requestCount)
 	}
+}
+
+func TestWithdrawalHidesAnEarlierClaimThatIsStillBeingSent(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
+	provider, contents, isDropping := n.OldClient, n.NewContents(3), true
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isStore := request.(*wire.Store)
+		return isStore && isDropping
+	})
+	provider.Peer.Provide(contents, time.Minute, func([]announce.Result, error) {})
+	n.WithdrawAtExpiry(provider, contents)
+	provider.Peer.Provide(contents[1:], time.Minute, func([]announce.Result, error) {})
+	n.Withdraw(provider, contents[1:])
+	n.Run(5 * time.Second)
+	isDropping = false
+	n.Run(30 * time.Second)
+	n.ExpectFound(contents[:1], provider)
+	waitUntilWithdrawn(n, provider)
+	expectNoLiveCopy(n, contents[1:])
 }
