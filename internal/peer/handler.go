@@ -30,7 +30,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 	case *wire.Store:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.CheckCredential(caller.ID, request.Credential, send, func() {
-				holder.RunWhenIndexed(func() { holder.Store(caller, request, send) })
+				holder.RunWhenIndexed(caller, send, func() { holder.Store(caller, request, send) })
 			})
 		}
 	case *wire.Reserve:
@@ -43,12 +43,12 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Extend:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.RunWhenIndexed(func() { holder.Extend(caller, request, send) })
+			holder.RunWhenIndexed(caller, send, func() { holder.Extend(caller, request, send) })
 		}
 	case *wire.Reconcile:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.CheckCredential(caller.ID, request.Credential, send, func() {
-				holder.RunWhenIndexed(func() { holder.Reconcile(caller, request, send) })
+				holder.RunWhenIndexed(caller, send, func() { holder.Reconcile(caller, request, send) })
 			})
 		}
 	case *wire.PullFilter:
@@ -57,7 +57,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Audit:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.RunWhenIndexed(func() { holder.Audit(caller.ID, request, send) })
+			holder.RunWhenIndexed(caller, send, func() { holder.Audit(caller.ID, request, send) })
 		}
 	case *wire.WithdrawalCheck:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {

@@ -95,3 +95,19 @@ func TestServersWithPendingIndexesServeLookupsAndDelayOtherWork(t *testing.T) {
 	n.WaitUntilReady()
 	n.ExpectHolders(simtest.OldVersion, added)
 }
+
+func TestRequestWaitsForAPendingIndexOnlyUntilItsTimeout(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0)
+	server := n.GetServers()[0]
+	holder := server.Peer.GetHolder(simtest.OldVersion)
+	holder.Records = &unindexedRecords{Records: holder.Records, isPending: true}
+	var reply wire.Message
+	server.Peer.HandleRequest(host.Caller{Timeout: time.Second}, &wire.Audit{Context: wire.Context{Keyspace: simtest.OldVersion}}, func(message wire.Message) { reply = message })
+	if n.Run(time.Second / 2); reply != nil {
+		t.Fatalf("the reply before the timeout is %+v, expected none", reply)
+	}
+	n.Run(time.Second)
+	if failure, isFailure := reply.(*wire.Failure); !isFailure || failure.Reason != wire.FailureBusy {
+		t.Errorf("the reply after the timeout is %+v, expected FailureBusy", reply)
+	}
+}
