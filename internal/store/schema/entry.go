@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
@@ -45,7 +44,7 @@ func parseEntryValue(reader kv.Reader, key, data []byte) (value entryValue, isVa
 			return entryValue{data[:headerOffset], data[headerOffset+1 : tagOffset], data[tagOffset:keyOffset], data[keyOffset:]}, true
 		}
 	}
-	reader.Fail(fmt.Errorf("stored row %x is corrupt: its %d bytes end within a field", key, len(data)))
+	reader.Fail(newRowError(key, "its %d bytes end within a field", len(data)))
 	return value, false
 }
 

@@ -3,7 +3,6 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -120,7 +119,7 @@ func (c *Catalog) Scan(scheme record.Scheme, start uint64, visit func(uint64, st
 		for key, data := range reader.Scan(slices.Concat(prefix, encodeKeyPart(start)), kv.GetPrefixEnd(prefix)) {
 			serial, length := binary.Uvarint(data)
 			if length != len(data) || serial == 0 || len(key) < multihashStart {
-				reader.Fail(fmt.Errorf("stored row %x is corrupt: expected an offset and a serial", key))
+				reader.Fail(newRowError(key, "expected an offset and a serial"))
 				return
 			}
 			if !visit(binary.BigEndian.Uint64(key[offsetStart:]), store.Provided{Multihash: key[multihashStart:], Serial: serial}) {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 	"sort"
 
@@ -125,7 +124,7 @@ func parseIndexedRow(reader kv.Reader, key, data []byte) (row indexedRow, isInde
 
 // failIndex fails reader and returns false.
 func failIndex(reader kv.Reader, key []byte) bool {
-	reader.Fail(fmt.Errorf("stored row %x is corrupt: its index does not match its leases", key))
+	reader.Fail(newRowError(key, "its index does not match its leases"))
 	return false
 }
 

@@ -78,10 +78,15 @@ func decodeNumberKey(reader kv.Reader, key []byte) uint64 {
 	return binary.BigEndian.Uint64(number[:])
 }
 
+// newRowError describes a corrupt row. It names only the table of key, whose rest may be a multihash or a position, since errors reach the logs.
+func newRowError(key []byte, format string, arguments ...any) error {
+	return fmt.Errorf("a stored row of table %q is corrupt: %w", key[:min(len(key), 1)], fmt.Errorf(format, arguments...))
+}
+
 // checkKeySize reports whether key has the expected size, and fails reader if not.
 func checkKeySize(reader kv.Reader, key []byte, expected int) bool {
 	if len(key) != expected {
-		reader.Fail(fmt.Errorf("stored row %x is corrupt: its key has %d bytes, expected %d", key, len(key), expected))
+		reader.Fail(newRowError(key, "its key has %d bytes, expected %d", len(key), expected))
 	}
 	return len(key) == expected
 }
@@ -90,7 +95,7 @@ func checkKeySize(reader kv.Reader, key []byte, expected int) bool {
 func decodeRow(reader kv.Reader, key, data []byte, value codec.Value) bool {
 	err := codec.Decode(data, value)
 	if err != nil {
-		reader.Fail(fmt.Errorf("stored row %x is corrupt: %w", key, err))
+		reader.Fail(newRowError(key, "%w", err))
 	}
 	return err == nil
 }
