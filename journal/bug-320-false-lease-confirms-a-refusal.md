@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A refusal needs F+1 such servers, or all replicas of a network that has fewer.
 
-**Tests.** `TestFalseLeaseCausesNoRefusalAfterAStepBack` fails without the fix.
+**Tests.** `TestFalseLeaseCausesNoRefusalAfterAStepBack` fails without the fix. Seeds 4331190 to 4331220 have no violation with it; 6 of them have a false lease, and 3 a refusal.
 
 **Cost.** An old reader in new-only that reaches fewer than F+1 leased servers gets `UNAVAILABLE` instead of its refusal.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The ranking reads each changed provider once. After 256 consecutive withdrawn rows, a page, a ranking and a write ask the index for the next entry that is not withdrawn, and seek there. A provider adds no entry that is withdrawn already to a key under which it has 256. [withdrawn-entries.md](withdrawn-entries.md) says why none is evicted.
 
-**Tests.** `TestWithdrawnEntriesOfOneKeyAreNotScanned` allows 2,000 rows for each read or write beside 20,000 withdrawn entries. Without the fix a write scans 20,001, and a read after 200 writes 4,060,483.
+**Tests.** `TestWithdrawnEntriesOfOneKeyAreNotScanned` allows 2,000 rows for each read or write beside 20,000 withdrawn entries. Without the fix a write scans 20,001, and a read after 200 writes 4,060,483. On real processes the ten lookups take up to 30 ms, and none of 287 others fails.
 
 **Cost.** None was found. The skip is still linear in the withdrawn entries of the key, but reads only memory. While the index is pending after a start, a read scans all their rows.

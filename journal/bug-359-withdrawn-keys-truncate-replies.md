@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The estimate counts every key with an unexpired entry.
 
-**Tests.** `TestSuggestedPrefixCountsWithdrawnKeys` fails without the fix.
+**Tests.** `TestSuggestedPrefixCountsWithdrawnKeys` fails without the fix. On real processes a lookup takes 8 requests before and after the withdrawal, and a list 0.14 and 0.15 s.
 
 **Cost.** The 8 keys under a prefix now include withdrawn ones, so a server that expects few reads of those learns more from it. The longer prefixes after a truncation had shown nearly as much.

@@ -12,6 +12,8 @@
 
 Withdrawn entries get half of each entry quota on top. The same share for both quotas keeps one provider from taking more of a store than before. A provider that withdraws a full quota can store half of it again at once, and the rest after `record_lifetime`.
 
+If the withdrawn entries that a provider sends do not fit, the store keeps their withdrawal, omits them, and acknowledges the write. So a provider of `6739bd8b` stops retrying too (bug 354). A copy still fails then, since it must be complete.
+
 ## Leases
 
 | Option | Result |

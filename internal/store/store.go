@@ -84,7 +84,8 @@ type Records interface {
 	// the quota of writer; if they do not all fit, Put fails with ErrQuota and
 	// writes only the leases. If those do not fit, it writes nothing but the leases with which
 	// RepairWriter replaces stored ones. It omits, without an error, the withdrawn entries of writer
-	// that do not fit. It returns the number of new entries.
+	// that do not fit. It returns the number of new entries. Leases without records, but with
+	// thousands of serial ranges, are written in parts, each of which may fail alone.
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
 	// PutPage is Put without its hashing.
 	PutPage(writer identity.PeerID, page *Page) (int, error)

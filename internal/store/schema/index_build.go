@@ -60,7 +60,9 @@ func appendIndexSegments(segments []index.Segment, rows ...*leaseRow) []index.Se
 			segments = append(segments, index.Segment{SerialRange: lease.Serials[0], Lease: lease.describe(row.getLocation(lease))})
 			continue
 		}
-		for _, part := range (leasePool{}).getSegments([]*leaseRow{row}) {
+		parts := leasePool{}.getSegments([]*leaseRow{row})
+		segments = growByDoubling(segments, len(parts))
+		for _, part := range parts {
 			segments = append(segments, index.Segment{SerialRange: part.SerialRange, Lease: part.lease.describe(row.getLocation(part.lease))})
 		}
 	}
@@ -71,16 +73,18 @@ func appendIndexSegments(segments []index.Segment, rows ...*leaseRow) []index.Se
 func newLeaseChange(edit *leaseEdit) index.LeaseChange {
 	change := index.LeaseChange{Provider: edit.provider, Span: edit.getSpan(), Segments: appendIndexSegments(nil, edit.added...)}
 	rest := change.Segments
-	for _, previous := range appendIndexSegments(nil, edit.removed...) {
-		for len(rest) > 0 && rest[0].Last < previous.First {
-			rest = rest[1:]
-		}
-		if len(rest) == 0 || rest[0].Lease != previous.Lease || rest[0].First > previous.First {
-			change.FirstReplaced = &previous.First
-			break
-		} else if rest[0].Last < previous.Last {
-			change.FirstReplaced = new(rest[0].Last + 1)
-			break
+	for _, row := range edit.removed {
+		for _, previous := range appendIndexSegments(nil, row) {
+			for len(rest) > 0 && rest[0].Last < previous.First {
+				rest = rest[1:]
+			}
+			if len(rest) == 0 || rest[0].Lease != previous.Lease || rest[0].First > previous.First {
+				change.FirstReplaced = &previous.First
+				return change
+			} else if rest[0].Last < previous.Last {
+				change.FirstReplaced = new(rest[0].Last + 1)
+				return change
+			}
 		}
 	}
 	return change

@@ -205,12 +205,27 @@ func (pool leasePool) appendSegments(segments []segment, lease *storedLease, spa
 
 // getSegments returns each serial of ascending rows with its preferred lease.
 func (pool leasePool) getSegments(rows []*leaseRow) (segments []segment) {
+	var unsorted []segment
 	for _, row := range rows {
+		unsorted = unsorted[:0]
 		for _, lease := range row.leases {
-			segments = pool.appendSegments(segments, lease, row.SerialRange)
+			unsorted = pool.appendSegments(unsorted, lease, row.SerialRange)
 		}
+		sorted := sortSegments(unsorted)
+		if last := len(segments) - 1; last >= 0 && len(sorted) > 0 && sorted[0].lease == segments[last].lease && sorted[0].First == segments[last].Last+1 { // a range that rows have divided
+			segments[last].Last, sorted = sorted[0].Last, sorted[1:]
+		}
+		segments = append(growByDoubling(segments, len(sorted)), sorted...)
 	}
-	return sortSegments(segments)
+	return segments
+}
+
+// growByDoubling makes room for count more values. append adds only a quarter to a large slice, and so copies it five times over.
+func growByDoubling[T any](values []T, count int) []T {
+	if len(values)+count <= cap(values) {
+		return values
+	}
+	return slices.Grow(values, max(count, len(values)))
 }
 
 // packRows divides ascending, disjoint segments into small rows. Where a few leases alternate

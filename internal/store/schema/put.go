@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -64,8 +65,37 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 	return r.PutPage(writer, page)
 }
 
+// maxUpdateRangeCount bounds the serial ranges of one update without entries. Each may rewrite a row, while all other writes wait.
+const maxUpdateRangeCount = 4096
+
 // PutPage implements store.Records.
 func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error) {
+	if len(page.Records) > 0 || countLeadingLeases(page.Leases) == len(page.Leases) {
+		return r.putAtomically(writer, page)
+	}
+	var quotaErr error
+	for rest := page.Leases; len(rest) > 0; {
+		count := countLeadingLeases(rest)
+		r.partMutex.Lock()
+		_, err := r.putAtomically(writer, &store.Page{Leases: rest[:count]})
+		r.partMutex.Unlock()
+		if err != nil && !errors.Is(err, store.ErrQuota) {
+			return 0, err
+		}
+		rest, quotaErr = rest[count:], cmp.Or(quotaErr, err)
+	}
+	return 0, quotaErr
+}
+
+// countLeadingLeases returns how many of leases fit one update.
+func countLeadingLeases(leases []store.DigestedLease) (count int) {
+	for rangeCount := 0; count < len(leases) && rangeCount < maxUpdateRangeCount; count++ {
+		rangeCount += len(leases[count].Serials)
+	}
+	return count
+}
+
+func (r *Records) putAtomically(writer identity.PeerID, page *store.Page) (int, error) {
 	offers, entries := newOfferedLeases(page.Leases), sortEntries(newPendingEntries(page))
 	defer r.rankings.logChanges(offers)
 	var quotaErr error

@@ -24,6 +24,8 @@ type Records struct {
 	indexed                     indexedDatabase
 	decodedLeases, packedLeases digestCache
 	rankings                    rankingCache
+	// partMutex lets one part of a divided Put at a time compete with the other writes.
+	partMutex sync.Mutex
 	// expireMutex lets one Expire at a time reset earliestExpiry.
 	expireMutex sync.Mutex
 	// earliestExpiry is at most that of any lease whose write has returned. It is 0
