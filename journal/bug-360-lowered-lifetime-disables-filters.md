@@ -12,6 +12,8 @@ State: fixed
 
 Retaining the former parameters for H + K would need no new field. It was rejected because holds and leases would then keep their former length 3.5 times as long.
 
+The first version put the extension into the leader's batches of decisions too, where it is not last. That stopped all grants through shards, which the coordinator's tests showed. Each coordinator now adds it from its own roster.
+
 **Tests.** `TestJoinerCoversItsFilterAfterALoweredLifetime` fails without the fix.
 
 **Cost.** About 8 bytes in each grant during a suspension. Earlier releases skip the extension, and keep the bug until they and the coordinators are upgraded.

@@ -915,3 +915,5 @@ The verdicts are those of a model that did not write the changes.
 ## The return to an earlier release
 
 The reproduction of [bug 367](bug-367-return-step-cannot-work.md) ran the step that has been removed. Its replacement runs the new step, and requires confirmed writes and all ids found. Not reviewed.
+
+`TestHistoryOnFollower` expected a refusal for a view of 10 members after H. It now expects the view then, and the refusal after H + K ([bug 361](bug-361-small-past-disables-filters.md)).

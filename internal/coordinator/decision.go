@@ -18,19 +18,29 @@ type decision struct {
 	needed []subject
 }
 
+// nestedGrant lacks the extensions, which the coordinator that sends it adds from its own roster.
+type nestedGrant wire.Grant
+
+func (g *nestedGrant) Code(c *codec.Codec) { (*wire.Grant)(g).CodeFields(c) }
+
 func (d *decision) Code(c *codec.Codec) {
 	codec.Optional(c, &d.failure)
-	codec.Optional(c, &d.grant)
+	grant := (*nestedGrant)(d.grant)
+	codec.Optional(c, &grant)
+	d.grant = (*wire.Grant)(grant)
 	codec.Slice(c, &d.needed, maxNeededCount)
 }
 
 // sendDecision replies with the failure of d, or with its grant once that is complete.
 func (c *Coordinator) sendDecision(d *decision, reply func(wire.Message)) {
-	switch {
-	case d.failure != nil:
+	if d.failure != nil {
 		reply(d.failure)
 		return
-	case len(d.needed) == 0:
+	}
+	if end := c.roster.GetFilterSuspensionEnd(); end > d.grant.Epoch {
+		d.grant.FilterSuspension = &wire.FilterSuspension{End: end}
+	}
+	if len(d.needed) == 0 {
 		reply(d.grant)
 		return
 	}

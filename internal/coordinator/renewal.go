@@ -173,9 +173,6 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		CertificateTime:  l.roster.GetAdmissions().GetCertificate(server.GetEndpoint().ID).IssueTime,
 		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}
-	if end := l.roster.GetFilterSuspensionEnd(); end > grant.Epoch {
-		grant.FilterSuspension = &wire.FilterSuspension{End: end}
-	}
 	for _, index := range l.shards {
 		grant.Shards |= 1 << index
 	}

@@ -207,10 +207,14 @@ func TestHistoryOnFollower(t *testing.T) {
 	_, err = getHistory(c.getRoster().GetEpoch() + 1000)
 	assertFailure(t, err, wire.FailureBusy)
 	c.world.Run(c.network.GetHorizon() * 5 / 4)
-	_, err = getHistory(past.Epoch)
-	assertFailure(t, err, wire.FailureRefused)
+	if history, err = getHistory(past.Epoch); err != nil || history.View.ID != past.ID || len(history.View.Members) != 10 {
+		t.Fatalf("got %+v and error %v, expected the small view %v until the filter horizon", history, err, past.ID)
+	}
 	_, err = getHistory(c.servers[2].grant.Horizon)
 	assertNoError(t, err)
+	c.world.Run(c.network.GetRetention() + c.network.GetHorizon())
+	_, err = getHistory(past.Epoch)
+	assertFailure(t, err, wire.FailureRefused)
 }
 
 func TestSeedsWithoutLeader(t *testing.T) {

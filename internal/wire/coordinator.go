@@ -158,6 +158,14 @@ type Grant struct {
 
 // Code implements codec.Value.
 func (m *Grant) Code(c *codec.Codec) {
+	m.CodeFields(c)
+	if codec.Extension(c, filterSuspensionExtension, &m.FilterSuspension); m.Companion != nil && c.IsDecoding() {
+		m.Companion.FilterSuspension = m.FilterSuspension
+	}
+}
+
+// CodeFields is Code without the extensions, for a grant within another value.
+func (m *Grant) CodeFields(c *codec.Codec) {
 	m.codeLease(c)
 	hasCompanion := m.Companion != nil
 	if c.Flags(&hasCompanion); hasCompanion {
@@ -165,9 +173,6 @@ func (m *Grant) Code(c *codec.Codec) {
 			m.Companion = &Grant{}
 		}
 		m.Companion.codeLease(c)
-	}
-	if codec.Extension(c, filterSuspensionExtension, &m.FilterSuspension); hasCompanion && c.IsDecoding() {
-		m.Companion.FilterSuspension = m.FilterSuspension
 	}
 }
 
