@@ -11,7 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// Delegation has the responsive replicas of a key, nearest first, each do a task,
+// Delegation has the responsive replicas of a key, nearest first, and then other listed servers, each do a task,
 // until wire.DelegateCount of them have succeeded or it is stopped.
 type Delegation struct {
 	router   *Router
@@ -72,10 +72,17 @@ func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
 	}
 	if len(closest) > 0 { // the others have just failed to answer the walk
 		answered := slices.DeleteFunc(slices.Clone(replicas), func(e identity.Endpoint) bool { return !slices.Contains(closest, e) })
-		replicas, closest = answered, slices.Concat(closest, replicas)
+		replicas, closest = answered, slices.Concat(slices.DeleteFunc(slices.Clone(closest), d.isUnlisted), replicas)
 	}
 	d.isResolving, d.queue = false, d.router.moveDeadLast(d.version, replicas, closest)
 	d.advance()
+}
+
+// isUnlisted reports whether no certified view shows that the coordinators have admitted server. Anyone
+// can answer a walk, and a delegate is trusted with a multihash and with its word.
+func (d *Delegation) isUnlisted(server identity.Endpoint) bool {
+	v := d.router.Directory.FindView(d.version, server.ID.Position())
+	return v == nil || v.FindMember(server.ID) == nil
 }
 
 func (d *Delegation) hedge() {
