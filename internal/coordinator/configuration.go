@@ -76,8 +76,9 @@ func (l *leader) findProposal() *config.Revision {
 		return nil
 	}
 	// Epochs stand still without a leader, while servers go on accepting records.
+	now, _ := l.getAgreedTime()
 	if latest := l.roster.GetRevisions().GetLatest(); latest != nil && proposal.Retained.Expiry > latest.Retained.Expiry &&
-		l.host.Now().Add(l.configuration.GetChain().GetNetwork().GetHorizon()).UnixMilli() > proposal.Retained.Expiry {
+		now.Add(l.configuration.GetChain().GetNetwork().GetHorizon()).UnixMilli() > proposal.Retained.Expiry {
 		return nil
 	}
 	return proposal
@@ -89,9 +90,13 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 	if len(revisions) == 0 || l.findProposal() != nil {
 		return nil, errors.New("the coordinators are still signing the previous revision; try again in a few seconds")
 	}
-	next, err := change.Apply(revisions.GetLatest(), l.configuration.GetChain().GetFile(), l.host.Now(), l.getProposalTimeout())
+	now, isAgreed := l.getAgreedTime()
+	next, err := change.Apply(revisions.GetLatest(), l.configuration.GetChain().GetFile(), now, l.getProposalTimeout())
 	if err != nil {
 		return nil, err
+	}
+	if !isAgreed && next.Retained != (config.Retention{}) && len(change.Parameters) > 0 {
+		return nil, errors.New("the change needs a majority of coordinators whose clocks agree within clock_tolerance; check their clocks, and try again in a few seconds")
 	}
 	if next.ChangesKeys && len(revisions) >= config.MaxRevisionCount-1 {
 		return nil, fmt.Errorf("the network has changed its coordinators' keys or added operators %d times, which is the limit", len(revisions))

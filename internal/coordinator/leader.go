@@ -57,6 +57,7 @@ type leader struct {
 	commands    commandQueue
 	observer    observer
 	timestamper timestamper
+	agreedClock agreedClock
 	enforcement
 	// governor replaces that of the Coordinator for this term.
 	governor policy.Governor
@@ -161,7 +162,9 @@ func (l *leader) proposeEpoch() {
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
 	l.addCertificates(entry)
-	l.roster.AddLegacyDeadline(entry, l.host.Now())
+	if now, isAgreed := l.getAgreedTime(); isAgreed || l.roster.GetEpoch() == 0 {
+		l.roster.AddLegacyDeadline(entry, now)
+	}
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}

@@ -42,7 +42,10 @@ func (l *leader) refreshTimestamp() {
 	request := timestampRequest{epoch: l.roster.GetEpoch(), policySequence: l.roster.GetPolicy().Sequence, lifetime: parameters.GetTimestampLifetime()}
 	collected, committee := &policy.Timestamp{PolicySequence: request.policySequence, Lifetime: request.lifetime}, l.network.Coordinators
 	// Each signature beyond a majority can replace that of a slow clock.
+	var times []int64
 	addSignature := func(signature policy.TimeSignature) {
+		times = append(times, signature.Time)
+		l.addReadings(times, now, l.host.Uptime())
 		if collected.Signatures = append(collected.Signatures, signature); len(collected.Signatures) >= committee.GetMajority() {
 			l.publishTimestamp(timestamper{latest: collected.SelectLatest(committee.GetMajority()), signingTime: now, revisionSequence: revisionSequence})
 		}
