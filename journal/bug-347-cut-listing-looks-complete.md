@@ -13,3 +13,13 @@ State: fixed
 **Tests.** `TestCutListingShowsWithEveryProtocol`, `TestListingWithoutItsLastLineIsAnError`, `TestListOfLookupsMarksAPartialResult`.
 
 **Cost.** A text listing with HTTP/1.0 starts only once it is complete, and takes 60 bytes of disk for each id meanwhile.
+
+The changes for bugs 326, 347 and 371 were timed together: 100,000 ids beside one group, 8 servers, all on 3 shared cores with 3% of their time stolen. Each release had one network and three runs of each command.
+
+| Command | 6739bd8b | With the fixes |
+|---|---|---|
+| `provide list` | 0.11 s | 0.21 to 0.26 s |
+| `provide --replace` with the same list | 0.76 to 0.93 s | 1.15 to 1.22 s |
+| `find --from-file` | 5.8 to 6.6 s | 6.5 to 7.4 s |
+
+The second build also had other fixes of the lookups and the provider.
