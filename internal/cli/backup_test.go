@@ -27,10 +27,10 @@ const contentAddress = "/dns/example.com/tcp/443/https"
 // readRestoreRunbook returns the two scripts of the manual: the backup, and the restore on a new disk.
 func readRestoreRunbook(t *testing.T) (backupScript, restoreScript string) {
 	t.Helper()
-	page, err := os.ReadFile("../../docs/deployment.md")
+	page, err := os.ReadFile("../../docs/cli.md")
 	storetest.RequireNoError(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## Back up and restore a provider\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	_, section, _ := strings.Cut(string(page), "\n### Backups\n")
+	section, _, _ = strings.Cut(section, "\n##")
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	if len(blocks) != 2 {
 		t.Fatalf("the runbook has %d scripts, expected 2", len(blocks))
