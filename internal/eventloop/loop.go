@@ -19,6 +19,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // maxCoordinatorSessionCount holds 60,000 servers during a key rotation, and clients.
@@ -125,6 +126,10 @@ func Open(config Config) (_ *Loop, err error) {
 	}
 	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, ReadUptime: readUptime}
 	transportConfig.OnVersionRefusal = func(from netip.AddrPort, err error) { l.recordIncompatibility(&l.incompatibleCaller, from, err) }
+	transportConfig.NeedsValidatedAddress = func(payload []byte) bool {
+		_, isRelay := wire.PeekType(payload).(*wire.Relay)
+		return isRelay
+	}
 	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}

@@ -73,6 +73,26 @@ func TestCallsSurviveNATRebinding(t *testing.T) {
 	})
 }
 
+func TestAnonymousCallValidatesItsAddressAfterNATRebinding(t *testing.T) {
+	for _, size := range []int{100, 5000, maxDatagramRequestSize + 1} {
+		client, server := openPeer(t), openPeer(t)
+		server.server.mutex.Lock()
+		server.server.needsValidatedAddress = func([]byte) bool { return true }
+		server.server.mutex.Unlock()
+		proxy, to := openNATProxy(t, client, server)
+		for range 3 {
+			checkCall(t, client.Transport, to, size, 100, CallOptions{ValidatesAddress: true, Timeout: time.Minute})
+			proxy.rebind()
+		}
+		checkRequestCount(t, server, 3)
+		for index, request := range server.getRequests() {
+			if !request.IsAddressValidated {
+				t.Errorf("request %d of %d bytes ran without a validated address", index, size)
+			}
+		}
+	}
+}
+
 // Plain sockets use batched reads and segmentation offload, unlike those of openPeer.
 func TestAddressFamilies(t *testing.T) {
 	if conn, err := net.ListenPacket("udp6", "[::1]:0"); err != nil {

@@ -34,6 +34,7 @@ type server struct {
 	agreements, proofs, preferred *handshakeQueue
 	preferredSources              atomic.Pointer[[]netip.Addr]
 	onVersionRefusal              func(from netip.AddrPort, err error)
+	needsValidatedAddress         func(payload []byte) bool
 
 	responses responseBundler
 
@@ -71,6 +72,7 @@ func newServer(config Config, socket *socket, bulk *bulkTransport, timers *workq
 		unconfirmedSessions: newSessionCache[sessionID, inboundSession](maxSessionCount, inboundSessionLifetime),
 		acceptances:         newSessionCache[acceptanceKey, [handshakePacketSize]byte](maxSessionCount, acceptanceLifetime),
 	}
+	s.needsValidatedAddress = config.NeedsValidatedAddress
 	x25519.KeyGen(&s.publicKey, &s.privateKey)
 	s.preferredSources.Store(new([]netip.Addr))
 	processPacket := func(packet []byte, from netip.AddrPort) {

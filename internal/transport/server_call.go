@@ -48,7 +48,7 @@ func (s *server) applyRequest(packet *inboundPacket, now time.Time) (action serv
 	default:
 		call.request.addFragment(packet.fragment)
 		if call.request.isComplete() && (!call.isAuthenticated || session.caller.Load() != nil) {
-			return s.completeRequest(call, call.hasPoll && !isNewPoll, now)
+			return s.completeRequest(call, packet, call.hasPoll && !isNewPoll, now)
 		}
 	}
 	s.cacheCall(call, now)
@@ -77,11 +77,16 @@ func (call *inboundCall) recordPacket(packet *inboundPacket, now time.Time) bool
 }
 
 // completeRequest dispatches a call whose fragments have all arrived.
-func (s *server) completeRequest(call *inboundCall, isAfterPoll bool, now time.Time) (action serverAction, isConsistent bool) {
+func (s *server) completeRequest(call *inboundCall, packet *inboundPacket, isAfterPoll bool, now time.Time) (action serverAction, isConsistent bool) {
 	message := call.request.joinFragments()
 	if len(message) < call.payloadSize {
 		s.calls.removeCall(call)
 		return serverAction{}, false
+	}
+	// A caller cannot know that a NAT has changed its address, so the handler's refusal would fail the call.
+	if hasStaleToken := !call.isValidated && packet.token != (addressToken{}); hasStaleToken && s.needsValidatedAddress != nil && s.needsValidatedAddress(message) {
+		s.calls.removeCall(call)
+		return packet.respondStatelessly(kindRetry), true
 	}
 	dispatch := s.dispatchCall(call, message[:call.payloadSize], now)
 	if isAfterPoll && call.isAuthenticated {
@@ -163,6 +168,7 @@ func (s *server) acceptUpload(t ticket, payload []byte) serverAction {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if call := s.calls.byTicket[t]; call != nil {
+		call.isValidated = true // t was sent only to call.address
 		return s.dispatchCall(call, payload, time.Now())
 	}
 	return serverAction{}

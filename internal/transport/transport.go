@@ -54,6 +54,9 @@ type Config struct {
 	// OnVersionRefusal, if not nil, gets the reason for each initiation of another packet
 	// format. from is not authenticated. It runs on the socket's goroutine, and must not block.
 	OnVersionRefusal func(from netip.AddrPort, err error)
+	// NeedsValidatedAddress, if not nil, tells the anonymous requests whose callers set CallOptions.ValidatesAddress.
+	// One with the token of an earlier address then runs only with a new token. It must not block.
+	NeedsValidatedAddress func(payload []byte) bool
 	// ReadUptime, if not nil, is a clock that also runs while the system is suspended,
 	// unlike Go's timers. It runs on any goroutine.
 	ReadUptime func() time.Duration
