@@ -1,6 +1,7 @@
 package census
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	// maxSessionCount is 2,000 times the expected load of a server, in about 10 MB.
 	maxSessionCount = 1 << 16
 	// subnetSessionFactor times MaxClientsPerSubnet bounds the sessions of one
-	// subnet, so that it cannot fill the table.
+	// subnet once half of the table is in use, so that it cannot fill the table.
 	subnetSessionFactor = 16
 	// maxLookupCount keeps the sum of all lookup rates within 64 bits.
 	maxLookupCount = 1 << 24
@@ -46,11 +47,13 @@ type Counter struct {
 	sessions      map[identity.PeerID]*session
 	subnetSizes   map[netip.Prefix]int
 	nextSweepTime time.Duration
+	overflow      overflow
+	peaks         subnetPeaks
 }
 
 // NewCounter returns a Counter without clients.
 func NewCounter(parameters *config.Parameters) *Counter {
-	return &Counter{parameters: parameters, sessions: map[identity.PeerID]*session{}, subnetSizes: map[netip.Prefix]int{}}
+	return &Counter{parameters: parameters, sessions: map[identity.PeerID]*session{}, subnetSizes: map[netip.Prefix]int{}, peaks: subnetPeaks{}}
 }
 
 // getSampleTime returns the instant that a report at now describes. The delay
@@ -60,8 +63,7 @@ func (c *Counter) getSampleTime(now time.Duration) time.Duration {
 }
 
 // Record counts an authenticated heartbeat. lookupCount is the number of lookups
-// since the client's previous one. Record ignores an invalid version, and a new
-// client while the table or the client's subnet is full.
+// since the client's previous one. Record ignores an invalid version.
 func (c *Counter) Record(now time.Duration, client identity.PeerID, address netip.Addr, version keyspace.Version, lookupCount uint64) {
 	if version < keyspace.BaseVersion || version > keyspace.MaxVersion {
 		return
@@ -69,13 +71,12 @@ func (c *Counter) Record(now time.Duration, client identity.PeerID, address neti
 	if now >= c.nextSweepTime {
 		c.removeExpiredSessions(now)
 	}
-	s := c.sessions[client]
+	s, subnet := c.sessions[client], GetSubnet(address)
 	if s != nil {
 		c.removeSession(client, s)
 	}
-	subnet := GetSubnet(address)
-	subnetLimit := subnetSessionFactor * c.parameters.MaxClientsPerSubnet
-	if len(c.sessions) >= maxSessionCount || subnetLimit > 0 && c.subnetSizes[subnet] >= subnetLimit {
+	if (s == nil || s.subnet != subnet) && !c.canAddSession(subnet) {
+		c.overflow.addHeartbeat(clientClass{subnet, version}, now, c.parameters.HeartbeatInterval)
 		return
 	}
 	if s == nil || s.lastTime < c.getSampleTime(now) {
@@ -86,6 +87,13 @@ func (c *Counter) Record(now time.Duration, client identity.PeerID, address neti
 	s.lastTime, s.version, s.subnet = now, version, subnet
 	c.sessions[client] = s
 	c.subnetSizes[subnet]++
+}
+
+func (c *Counter) canAddSession(subnet netip.Prefix) bool {
+	if limit := subnetSessionFactor * c.parameters.MaxClientsPerSubnet; limit > 0 && c.subnetSizes[subnet] >= limit {
+		return len(c.sessions) < maxSessionCount/2
+	}
+	return len(c.sessions) < maxSessionCount
 }
 
 func (s *session) addLookups(now time.Duration, lookupCount uint64, minWindow time.Duration) {
@@ -100,24 +108,30 @@ func (s *session) addLookups(now time.Duration, lookupCount uint64, minWindow ti
 // clients of a subnet above MaxClientsPerSubnet share that weight equally.
 func (c *Counter) GetReport(now time.Duration) Report {
 	c.removeExpiredSessions(now)
-	var online []*session
-	onlineCounts := map[netip.Prefix]uint64{}
+	clientCounts, lookupRates := c.overflow.estimateClientCounts(now, c.parameters.HeartbeatInterval), map[clientClass]uint64{}
 	for _, s := range c.sessions {
-		if s.firstTime <= c.getSampleTime(now) {
-			online = append(online, s)
-			onlineCounts[s.subnet]++
+		if class := (clientClass{s.subnet, s.version}); s.firstTime <= c.getSampleTime(now) {
+			clientCounts[class]++
+			lookupRates[class] += s.lookupRate
 		}
 	}
+	populations := map[netip.Prefix]population{}
+	for class, clientCount := range clientCounts {
+		p := populations[class.subnet]
+		p[getGeneration(class.version)] += clientCount
+		populations[class.subnet] = p
+	}
+	c.peaks.recordPopulations(c.parameters, populations, now)
 	var counts [keyspace.MaxVersion + 1]Count
-	for _, s := range online {
-		weight := uint64(ClientWeight)
+	for class, clientCount := range clientCounts {
+		scale := 1.0
 		if limit := c.parameters.MaxClientsPerSubnet; limit > 0 {
-			weight = min(weight, weight*uint64(limit)/onlineCounts[s.subnet])
+			scale = min(1, float64(limit)/float64(c.peaks.countSharers(class.subnet, populations[class.subnet])))
 		}
-		count := &counts[s.version]
-		count.Version = s.version
-		count.Clients += weight
-		count.Lookups += s.lookupRate * weight / ClientWeight
+		count := &counts[class.version]
+		count.Version = class.version
+		count.Clients += max(1, uint64(math.Round(float64(clientCount*ClientWeight)*scale)))
+		count.Lookups += uint64(float64(lookupRates[class]) * scale)
 	}
 	var report Report
 	for _, count := range counts {

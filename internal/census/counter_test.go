@@ -117,11 +117,11 @@ func TestSubnetWeightIsCapped(t *testing.T) {
 }
 
 func TestFullTableKeepsItsClients(t *testing.T) {
-	for maxClientsPerSubnet, expectedCount := range map[int]int{0: maxSessionCount, 8: 8 * subnetSessionFactor} {
+	for maxClientsPerSubnet, expectedCount := range map[int]int{0: maxSessionCount, 8: maxSessionCount / 2} {
 		counter := newTestCounter(maxClientsPerSubnet)
 		for round := range 3 {
 			now := time.Duration(round) * interval
-			counter.Record(now, newClientID(0), clientAddress, 1, 0)
+			counter.Record(now, newClientID(0), netip.MustParseAddr("198.51.100.1"), 1, 0)
 			for i := range maxSessionCount {
 				counter.Record(now, newClientID(1+round*maxSessionCount+i), clientAddress, 2, 0)
 			}
@@ -129,6 +129,80 @@ func TestFullTableKeepsItsClients(t *testing.T) {
 		if len(counter.sessions) != expectedCount {
 			t.Errorf("the counter has %d sessions, expected %d", len(counter.sessions), expectedCount)
 		}
-		expectReport(t, counter.GetReport(2*interval+time.Second), Count{Version: 1, Clients: ClientWeight})
+		report := counter.GetReport(2*interval + time.Second)
+		if expectReport(t, report[:1], Count{Version: 1, Clients: ClientWeight}); maxClientsPerSubnet > 0 {
+			expectReport(t, report[1:], Count{Version: 2, Clients: 8 * ClientWeight})
+		}
+	}
+}
+
+// recordPopulation sends a heartbeat of each client of one subnet, the upgraded ones first.
+func recordPopulation(counter *Counter, now time.Duration, oldCount, newCount int) {
+	for i := range newCount {
+		counter.Record(now, newClientID(2*i), clientAddress, 2, 0)
+	}
+	for i := range oldCount {
+		counter.Record(now, newClientID(2*i+1), clientAddress, 1, 0)
+	}
+}
+
+func TestLateClientsOfALargeSubnetCountByVersion(t *testing.T) {
+	for _, test := range []struct {
+		limit, oldCount, newCount int
+		oldWeight, newWeight      uint64
+	}{
+		{2, 20, 32, 769, 1231},
+		{8, 1, 9999, 1, 7999},
+		{8, 1, maxSessionCount, 1, 8000},
+		{8, maxSessionCount / 4, 3 * maxSessionCount / 4, 2000, 6000},
+		{0, 5, maxSessionCount + 7, 5 * ClientWeight, (maxSessionCount + 7) * ClientWeight},
+	} {
+		counter := newTestCounter(test.limit)
+		const now = 4*interval - time.Millisecond
+		for round := range 4 {
+			recordPopulation(counter, time.Duration(round)*interval, test.oldCount, test.newCount)
+		}
+		expectReport(t, counter.GetReport(now), Count{Version: 1, Clients: test.oldWeight}, Count{Version: 2, Clients: test.newWeight})
+		expected := []ClientGroup{{Origin{GetSubnet(clientAddress).Addr(), UnknownRelease}, uint32(test.oldCount)}}
+		if groups := counter.ListOldPeers(now).Groups; !slices.Equal(groups, expected) {
+			t.Errorf("the old clients are %+v, expected %+v", groups, expected)
+		}
+		expectReport(t, counter.GetReport(now+3*interval))
+	}
+}
+
+func TestOverflowOfManySubnetsIsBounded(t *testing.T) {
+	var o overflow
+	const subnetCount = 2 * maxOverflowClassCount
+	for i := range subnetCount {
+		o.addHeartbeat(clientClass{GetSubnet(netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), 1})), 1}, 0, interval)
+	}
+	var heartbeatCount uint64
+	for _, count := range o.windows[0] {
+		heartbeatCount += count
+	}
+	if len(o.windows[0]) > maxOverflowClassCount+1 || heartbeatCount != subnetCount {
+		t.Errorf("%d classes have %d heartbeats, expected at most %d with %d", len(o.windows[0]), heartbeatCount, maxOverflowClassCount+1, subnetCount)
+	}
+}
+
+func TestMissingClientsKeepTheirPartOfTheCap(t *testing.T) {
+	for _, test := range []struct {
+		oldCount, newCount, retainedRoundCount int
+		retained                               Count
+	}{{0, 30, 20, Count{Version: 2, Clients: 6 * ClientWeight}}, {10, 0, 10, Count{Version: 1, Clients: 2 * ClientWeight}}} {
+		counter := NewCounter(&config.Parameters{HeartbeatInterval: interval, MaxClientsPerSubnet: 8, WriteGrace: 10 * interval, ClientRetention: 20 * interval})
+		var report Report
+		runRounds := func(start, count, oldCount, newCount int) {
+			for round := start; round < start+count; round++ {
+				recordPopulation(counter, time.Duration(round)*interval, oldCount, newCount)
+				report = counter.GetReport(time.Duration(round) * interval)
+			}
+		}
+		runRounds(0, 3, 10, 30)
+		runRounds(3, test.retainedRoundCount, test.oldCount, test.newCount)
+		expectReport(t, report, test.retained)
+		runRounds(3+test.retainedRoundCount, 3, test.oldCount, test.newCount)
+		expectReport(t, report, Count{Version: test.retained.Version, Clients: 8 * ClientWeight})
 	}
 }

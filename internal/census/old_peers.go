@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -129,6 +130,12 @@ func (c *Counter) ListOldPeers(now time.Duration) (peers OldPeers) {
 			peers.Providers = append(peers.Providers, OldProvider{id, origin, profile.ProvidedCount})
 		}
 	}
+	for class, clientCount := range c.overflow.estimateClientCounts(now, c.parameters.HeartbeatInterval) {
+		if class.version == keyspace.BaseVersion { // their profiles are not kept, so providers may be missing
+			counts[Origin{class.subnet.Addr(), UnknownRelease}] += uint32(min(clientCount, math.MaxInt32))
+			peers.IsTruncated = true
+		}
+	}
 	origins := slices.SortedFunc(maps.Keys(counts), func(a, b Origin) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), a.Compare(b)) })
 	for _, origin := range origins[:min(len(origins), MaxListLength)] {
 		peers.Groups = append(peers.Groups, ClientGroup{origin, counts[origin]})
@@ -136,7 +143,7 @@ func (c *Counter) ListOldPeers(now time.Duration) (peers OldPeers) {
 	slices.SortFunc(peers.Providers, func(a, b OldProvider) int {
 		return cmp.Or(cmp.Compare(b.ProvidedCount, a.ProvidedCount), a.ID.Compare(b.ID))
 	})
-	peers.IsTruncated = max(len(origins), len(peers.Providers)) > MaxListLength
+	peers.IsTruncated = peers.IsTruncated || max(len(origins), len(peers.Providers)) > MaxListLength
 	peers.Providers = peers.Providers[:min(len(peers.Providers), MaxListLength)]
 	return peers
 }

@@ -2,8 +2,10 @@ package migration
 
 import (
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
@@ -24,7 +26,7 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		ServerCount:         r.servers.total,
 		UpgradedServerCount: r.servers.upgraded,
 		UnknownServerCount:  r.servers.getUnknownCount(),
-		ClientCount:         clients.getTotal(),
+		ClientCount:         math.Round(clients.getTotal()),
 		Conversion:          getPassStatus(g.conversion),
 		FillCheck:           getPassStatus(g.fillCheck),
 		WaivedProviders:     append([]identity.PeerID{}, s.waivedProviders...),
@@ -47,7 +49,7 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 	for version := oldVersion; version <= newVersion; version++ {
 		keyspace := KeyspaceStatus{
 			Version:  int(version),
-			Required: s.installed.required.Contains(version),
+			Required: (s.installed.required & input.latest.Required).Contains(version),
 			Complete: s.installed.complete.Contains(version),
 		}
 		if timer := s.planner.getTimer(version); timer.isRunning && !keyspace.Complete && input.getRequired(input.phase).Contains(version) {
@@ -156,9 +158,9 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	case !meetsThreshold(serverShare, threshold):
 		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(serverShare), next, goal)
 	case !meetsThreshold(r.low.getAdoption(), threshold):
-		retention := g.getRetention()
+		retention := census.GetRetention(g.parameters)
 		if !meetsThreshold(r.low.client, threshold) {
-			retention = g.getForwardClientRetention()
+			retention = census.GetForwardRetention(g.parameters)
 		}
 		return fmt.Sprintf("old peers that stopped reporting to return, or to stay offline for %s: they may be cut off by a split", formatDuration(retention))
 	case r.servers.upgraded < minCount:

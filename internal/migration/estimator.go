@@ -169,8 +169,8 @@ func (e clientEstimate) getHigh() tally {
 	return tally{old: roundDown(e.strict.old), new: roundUp(e.lenient.new)}
 }
 
-// roundUp and roundDown return whole clients. A fraction is a client with a
-// missing or a surplus report, and must not move the share toward a step.
+// roundUp and roundDown return whole clients, unless the fraction is within roundingSlack. A larger one
+// is a client with a missing or a surplus report. Neither may move the share toward a step.
 // peerHistory covers missing reports that add up to a whole client.
-func roundUp(clients float64) float64   { return max(0, math.Ceil(clients-roundingSlack)) }
-func roundDown(clients float64) float64 { return math.Floor(clients + roundingSlack) }
+func roundUp(clients float64) float64   { return max(clients, math.Ceil(clients-roundingSlack)) }
+func roundDown(clients float64) float64 { return min(clients, math.Floor(clients+roundingSlack)) }

@@ -1,14 +1,13 @@
 package migration
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -20,8 +19,7 @@ type governor struct {
 	// conversion and fillCheck run the passes over v1 and v2. They are nil unless Lead has returned
 	// the governor, and no pass ends without them.
 	conversion, fillCheck passRunner
-	// servers has those that have reported in this term, within the retention.
-	servers map[identity.PeerID]serverSoftware
+	servers               serverTracker
 	// upgradeNotice is that of the last call of Advance, or nil.
 	upgradeNotice *policy.UpgradeNotice
 	lag           epochLag
@@ -112,7 +110,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 }
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
-	s.serverHistory.removePeers(g.countConversions(observation))
+	g.servers.observeServers(g.parameters, observation, &s.serverHistory)
 	r := takeReading(g.parameters, observation, s)
 	elapsed, lag := observation.Epoch.Since(s.validEpoch), min(g.lag.sinceReading, getMaxSilence(g.parameters))
 	g.lag.sinceReading = 0
@@ -143,9 +141,10 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	if r.servers.isSplitSuspected() { // missing peers may be on its far side
 		aging = 0
 	}
-	s.serverHistory.addReading(r.servers.getKnownTally(), aging, g.getRetention())
-	s.lowClientHistory.addReading(r.clients.getLow(), aging, g.getForwardClientRetention())
-	s.highClientHistory.addReading(r.clients.getHigh(), aging, g.getRetention())
+	s.serverHistory.addReading(r.servers.getSoftwareTally(), aging, census.GetRetention(g.parameters))
+	g.servers.addReading(aging, &s.serverHistory)
+	s.lowClientHistory.addReading(r.clients.getLow(), aging, census.GetForwardRetention(g.parameters))
+	s.highClientHistory.addReading(r.clients.getHigh(), aging, census.GetRetention(g.parameters))
 	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), s.timeline.selectShares(r))
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
@@ -156,18 +155,6 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 // election explains: up to a lease without a leader, and one with a new leader.
 func (g *governor) getMaxReadingGap() time.Duration {
 	return 2 * (g.parameters.MembershipLease + g.parameters.ReadingInterval)
-}
-
-// getRetention returns how long a missing peer still counts: as long as a server
-// that was lost in a suspected split.
-func (g *governor) getRetention() time.Duration {
-	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
-}
-
-// getForwardClientRetention is getRetention for the clients of a forward step, which would strand those that
-// are only cut off. A step back strands nobody, and must not wait that long for downgraded clients.
-func (g *governor) getForwardClientRetention() time.Duration {
-	return max(g.getRetention(), cmp.Or(g.parameters.ClientRetention, g.parameters.Dwell))
 }
 
 // chooseTarget returns the target after a valid reading. It steps only when the

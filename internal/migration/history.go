@@ -27,17 +27,18 @@ func (t *tally) Code(c *codec.Codec) {
 	}
 }
 
-// merge returns current plus the peers of t that are missing from it. Growth of one
-// version explains no loss of the other, since newcomers also arrive during a split.
-func (t tally) merge(current tally) tally {
-	return tally{old: max(current.old, t.old), new: max(current.new, t.new)}
+// merge returns the larger count of each version. Growth of one version
+// explains no loss of the other, since newcomers also arrive during a split.
+func (t tally) merge(other tally) tally {
+	return tally{old: max(other.old, t.old), new: max(other.new, t.new)}
 }
 
-func (t tally) subtract(other tally) tally {
-	return tally{old: max(t.old-other.old, 0), new: max(t.new-other.new, 0)}
+// add returns the sum, in which no count is negative.
+func (t tally) add(change tally) tally {
+	return tally{old: max(t.old+change.old, 0), new: max(t.new+change.new, 0)}
 }
 
-// snapshot is the peers of an earlier reading, less those known to have changed version.
+// snapshot is the peers that have been counted since an earlier reading, whose age it has.
 type snapshot struct {
 	peers tally
 	age   time.Duration
@@ -64,18 +65,8 @@ func (h *peerHistory) Code(c *codec.Codec) {
 	codec.Slice(c, &h.snapshots, maxSnapshotCount)
 }
 
-// removePeers forgets peers that are known to have changed version.
-func (h *peerHistory) removePeers(peers tally) {
-	for i := range h.recent {
-		h.recent[i] = h.recent[i].subtract(peers)
-	}
-	for i := range h.snapshots {
-		h.snapshots[i].peers = h.snapshots[i].peers.subtract(peers)
-	}
-}
-
 // addReading records a valid reading that covers the duration elapsed. Its
-// peers are retained for at least the duration retention.
+// peers are retained for at least the duration retention, however that changes.
 func (h *peerHistory) addReading(peers tally, elapsed, retention time.Duration) {
 	h.recent = append(h.recent[max(0, len(h.recent)+1-recentCount):], peers)
 	for _, earlier := range h.recent {
@@ -84,20 +75,36 @@ func (h *peerHistory) addReading(peers tally, elapsed, retention time.Duration) 
 	for i := range h.snapshots {
 		h.snapshots[i] = snapshot{h.snapshots[i].peers.merge(peers), h.snapshots[i].age + elapsed}
 	}
+	// A snapshot is the only one with the readings before its successor.
+	for len(h.snapshots) > 1 && h.snapshots[1].age >= retention {
+		h.snapshots = h.snapshots[1:]
+	}
 	spacing := retention/(maxSnapshotCount-2) + 1
-	h.snapshots = slices.DeleteFunc(h.snapshots, func(s snapshot) bool { return s.age > retention+spacing })
-	if count := len(h.snapshots); count == 0 || count < maxSnapshotCount && h.snapshots[count-1].age >= spacing {
+	if count := len(h.snapshots); count == 0 || elapsed > 0 && h.snapshots[count-1].age >= spacing {
+		if count == maxSnapshotCount { // they were spaced for a shorter retention
+			h.removeDensestSnapshot()
+		}
 		h.snapshots = append(h.snapshots, snapshot{peers: peers})
 	}
 }
 
-// getShareRange returns the range of the share of current, with and without the
-// retained peers that are missing from it.
-func (h *peerHistory) getShareRange(current tally) (low, high float64) {
-	low, high = current.getShare(), current.getShare()
-	for _, s := range h.snapshots {
-		share := s.peers.merge(current).getShare()
-		low, high = min(low, share), max(high, share)
+// removeDensestSnapshot removes the one whose neighbors are closest in age. Its predecessor has all its peers.
+func (h *peerHistory) removeDensestSnapshot() {
+	getSpan := func(index int) time.Duration { return h.snapshots[index-1].age - h.snapshots[index+1].age }
+	densest := 1
+	for index := 2; index < len(h.snapshots)-1; index++ {
+		if getSpan(index) < getSpan(densest) {
+			densest = index
+		}
 	}
-	return low, high
+	h.snapshots = slices.Delete(h.snapshots, densest, densest+1)
+}
+
+// getShareRange returns the share of current if only the missing old peers still run, and if only the missing new ones do.
+func (h *peerHistory) getShareRange(current tally) (low, high float64) {
+	retained := current
+	for _, s := range h.snapshots {
+		retained = retained.merge(s.peers)
+	}
+	return tally{old: retained.old, new: current.new}.getShare(), tally{old: current.old, new: retained.new}.getShare()
 }

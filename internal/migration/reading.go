@@ -46,8 +46,9 @@ func (c serverCounts) getMaxNewCount() int { return c.upgraded + c.joining + c.g
 
 func (c serverCounts) getShare(count int) float64 { return float64(count) / float64(max(c.total, 1)) }
 
-func (c serverCounts) getKnownTally() tally {
-	return tally{old: float64(c.reporting - c.upgraded), new: float64(c.upgraded)}
+// getSoftwareTally classifies the reporting servers as runsNewSoftware does.
+func (c serverCounts) getSoftwareTally() tally {
+	return tally{old: float64(c.reporting - c.upgraded - c.joining), new: float64(c.upgraded + c.joining)}
 }
 
 // reading is one measurement of adoption.
@@ -74,6 +75,11 @@ func isReporting(parameters *config.Parameters, server *policy.Server) bool {
 	return server.Listed.Contains(oldVersion) && server.HasReport && server.Silence <= getMaxSilence(parameters)
 }
 
+// runsNewSoftware is for a reporting server. A suspect of v2 that renews in v1 is not cut off: its binary was swapped.
+func runsNewSoftware(server *policy.Server) bool {
+	return server.Software >= newVersion && (server.Listed.Contains(newVersion) || !server.Suspected.Contains(newVersion))
+}
+
 // takeReading costs one hash per server.
 func takeReading(parameters *config.Parameters, observation *policy.Observation, s *state) *reading {
 	r := &reading{servers: serverCounts{total: len(observation.Servers), newSuspects: observation.SuspectCounts[newVersion]}}
@@ -89,10 +95,11 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 		}
 		r.servers.reporting++
 		samples = append(samples, newSample(server.Endpoint.ID.Position(), server.Report))
-		if server.Software >= newVersion && server.Listed.Contains(newVersion) {
+		switch {
+		case !runsNewSoftware(server):
+		case server.Listed.Contains(newVersion):
 			r.servers.upgraded++
-		} else if server.Software >= newVersion && !server.Suspected.Contains(newVersion) {
-			// A suspect of v2 that renews in v1 is not cut off: its binary was swapped.
+		default:
 			r.servers.joining++
 		}
 	}
@@ -101,7 +108,9 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 	_, r.high.client = s.highClientHistory.getShareRange(r.clients.getHigh())
 	r.low.server, r.high.server = r.servers.getShare(r.servers.upgraded), r.servers.getShare(r.servers.getMaxNewCount())
 	if r.servers.reporting > 0 {
-		low, high := s.serverHistory.getShareRange(r.servers.getKnownTally())
+		software := r.servers.getSoftwareTally()
+		low, high := s.serverHistory.getShareRange(software)
+		low *= float64(r.servers.upgraded) / max(software.new, 1) // joining servers count as old
 		r.low.server, r.high.server = min(r.low.server, low), max(r.high.server, high)
 	}
 
