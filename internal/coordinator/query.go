@@ -95,9 +95,9 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 	}
 	sequence, unenforced := l.roster.GetInstalledPolicy().Sequence, l.getUnenforcedKeyspaces()
 	if unenforced != 0 && (l.governor != nil || l.roster.AddsRequiredKeyspace()) {
-		// A step back from a v2 with too few servers drops v2 while the status still shows the predecessor.
-		sequence, unenforced = l.roster.GetPolicy().Sequence-1, unenforced|^l.roster.GetPolicy().Required
+		sequence = l.roster.GetPolicy().Sequence - 1
 	}
+	unenforced |= ^l.roster.GetPolicy().Required // providers follow the latest policy before it is installed
 	installed := l.certify(subject{isPolicy: true, policySequence: sequence}, status.Epoch)
 	replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
 		status.InstalledPolicy, status.Unenforced = *installed.policy, unenforced&installed.policy.Required

@@ -22,6 +22,8 @@ const (
 
 // watcher is what polls have shown so far.
 type watcher struct {
+	// required is the keyspaces of policy.
+	required []int
 	*session
 	// statuses is indexed by peer number. The PID of a stopped peer is 0.
 	statuses []httpapi.Status
@@ -128,11 +130,14 @@ func (w *watcher) recordNetwork(network *httpapi.NetworkStatus, start history.Ti
 }
 
 func (w *watcher) recordPolicy(network *httpapi.NetworkStatus) {
-	if installed := network.InstalledPolicy; w.policy == nil || installed.Sequence > w.policy.Sequence && len(installed.Unenforced) == 0 {
+	installed := network.InstalledPolicy
+	addsUnenforced := slices.ContainsFunc(installed.Unenforced, func(version int) bool { return !slices.Contains(w.required, version) })
+	if w.policy == nil || installed.Sequence > w.policy.Sequence && !addsUnenforced {
 		now := w.getTime()
+		w.required = slices.Concat(installed.Required, installed.Unenforced)
 		w.policy = &history.PolicyIssued{Sequence: installed.Sequence, Phase: history.ServeBoth,
 			V2Complete: slices.Contains(installed.Complete, int(history.V2)), V1Complete: slices.Contains(installed.Complete, int(history.V1)),
-			V1Stopped: !slices.Contains(installed.Required, int(history.V1)), ObservationDelay: now - w.beforeStep}
+			V1Stopped: !slices.Contains(w.required, int(history.V1)), ObservationDelay: now - w.beforeStep}
 		if installed.MinReadVersion > keyspace.BaseVersion {
 			w.policy.Phase = history.NewOnly
 		} else if installed.Extension != "" {

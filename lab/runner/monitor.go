@@ -86,7 +86,7 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 	if r.failOnError("read the installed policy", err) {
 		return
 	}
-	if status.InstalledPolicy.Sequence > m.installed.Sequence && status.Unenforced == 0 {
+	if status.InstalledPolicy.Sequence > m.installed.Sequence && m.installed.Required.ContainsAll(status.Unenforced) { // it adds none that is unenforced
 		r.recordInstalledPolicy(&status.InstalledPolicy, history.Phase(phase.String()))
 	}
 	if m.isResuming = governor.OldWrites != nil && governor.OldWrites.IsResuming; governor.OldWrites != nil && !m.isResuming {

@@ -284,6 +284,34 @@ func TestStatusRequiresNoKeyspaceThatAStepBackHasDropped(t *testing.T) {
 	}
 }
 
+func TestStatusNeverRequiresMoreThanAProviderDuringSteps(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 12)
+	n.OldClient.Crash()
+	runUntilFollowed := func(expected keyspace.Versions) {
+		t.Helper()
+		for start := n.Elapsed(); n.NewClient.Peer.Router.Directory.GetPolicy().Required != expected; n.Run(10 * time.Millisecond) {
+			if n.Elapsed()-start > time.Hour {
+				t.Fatalf("the provider does not come to require the keyspaces %v", expected.List())
+			}
+		}
+		status, err := n.GetStatus()
+		if err != nil || !expected.ContainsAll(status.InstalledPolicy.Required&^status.Unenforced) {
+			t.Errorf("a provider requires the keyspaces %v, and the status is %+v (error %v)", expected.List(), status.InstalledPolicy, err)
+		}
+		for _, described := range n.GetMigrationStatus().Keyspaces {
+			if described.Required && !expected.Contains(keyspace.Version(described.Version)) {
+				t.Errorf("a provider requires the keyspaces %v, and the migration status requires v%d", expected.List(), described.Version)
+			}
+		}
+	}
+	n.MustExecute(policy.CommandResume)
+	n.WaitForReportedPhase(migration.PreferNew)
+	n.MustExecute(policy.CommandStepBack)
+	runUntilFollowed(keyspace.NewVersions(simtest.OldVersion))
+	n.MustExecute(policy.CommandResume)
+	runUntilFollowed(keyspace.NewVersions(simtest.NewVersion))
+}
+
 func TestStatusRequiresNoKeyspaceThatAProviderBesideLostServersSkips(t *testing.T) {
 	for name, software := range map[string]keyspace.Version{"new leader": simtest.NewVersion, "old leader": simtest.OldVersion} {
 		t.Run(name, func(t *testing.T) {
