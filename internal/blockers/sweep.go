@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -31,6 +32,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// RenewInterval is how often servers get new revisions, and so new operators.
 	RenewInterval time.Duration
+	// ResolveView, if not nil, precedes the second call to a silent server. Host can relay that only with the server's view.
+	ResolveView func(server identity.PeerID, done func())
 	// Authorization is nil to list only the old servers, which are public. No server is asked then.
 	Authorization *policy.CensusAuthorization
 }
@@ -111,7 +114,11 @@ func (s *sweep) askServer(server *wire.ServerStatus, rowIndex, attemptNumber int
 		case isFailure && failure.Reason == wire.FailureForbidden:
 			report.RefusedCount, report.Refusal = report.RefusedCount+1, failure.Error()
 		case attemptNumber < maxAttemptCount && server.State == wire.ServerActive:
-			s.askServer(server, rowIndex, attemptNumber+1, release)
+			if repeat := func() { s.askServer(server, rowIndex, attemptNumber+1, release) }; s.ResolveView != nil && !isFailure {
+				s.ResolveView(server.Endpoint.ID, repeat)
+			} else {
+				repeat()
+			}
 			return
 		}
 		release()

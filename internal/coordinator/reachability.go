@@ -100,3 +100,6 @@ func (*topology) HasLateReplies() bool { return false }
 
 // HasOverloadSigns implements relay.Topology.
 func (*topology) HasOverloadSigns() bool { return false }
+
+// GetTopology returns the relays that this coordinator knows, for use in callbacks of its host.
+func (c *Coordinator) GetTopology() relaying.Topology { return (*topology)(c) }

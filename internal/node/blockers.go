@@ -22,7 +22,7 @@ func (p *process) ListBlockers(ctx context.Context, authorization *policy.Census
 		}
 	}
 	tally, err := await(ctx, p, func(done func(*blockers.Tally, error)) func() {
-		return blockers.Start(blockers.Config{Host: p.loop, Client: p.coordinators, RequestTimeout: p.live.RequestTimeout, RenewInterval: p.live.RenewInterval, Authorization: authorization}, done)
+		return blockers.Start(blockers.Config{Host: p.relays, ResolveView: p.resolveView, Client: p.coordinators, RequestTimeout: p.live.RequestTimeout, RenewInterval: p.live.RenewInterval, Authorization: authorization}, done)
 	})
 	if err != nil {
 		return blockers.Report{}, err

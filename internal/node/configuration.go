@@ -10,8 +10,11 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/relay"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 // resolveTimeout bounds one lookup of a host name.
@@ -29,11 +32,20 @@ func (p *process) startResolver(isCoordinator bool) error {
 			p.host.OnAddress = func() { p.loop.PreferCoordinators(p.live.Coordinators) }
 		}
 		p.host.OnAddress()
-		p.coordinators = membership.NewClient(relay.NewHost(p.host, p.live, p.endpoint.ID), &p.live.Coordinators)
+		p.relays = relay.NewHost(p.host, p.live, p.endpoint.ID)
+		p.coordinators = membership.NewClient(p.relays, &p.live.Coordinators)
 		p.host.ResolveAll(func() { done(struct{}{}, nil) })
 		return nil
 	})
 	return err
+}
+
+// useRouterForRelays runs on the loop.
+func (p *process) useRouterForRelays(router *routing.Router) {
+	p.relays.Topology = router
+	p.resolveView = func(server identity.PeerID, done func()) {
+		router.Resolve(keyspace.BaseVersion, server.Position(), func(*view.View, []identity.Endpoint) { done() })
+	}
 }
 
 // lookupHost has a goroutine of its own, so that a slow resolver occupies no disk worker.

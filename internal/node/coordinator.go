@@ -15,7 +15,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
@@ -101,7 +100,10 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 			coordinatorConfig.Governor = c.NewGovernor(&s.live.Parameters)
 		}
 		started, err := coordinator.New(s.host, coordinatorConfig)
-		s.coordinators = membership.NewClient(&localCoordinatorHost{relay.NewHost(s.host, s.live, c.Key.ID()), c.Key.ID(), started}, &s.live.Coordinators)
+		if err == nil {
+			s.relays.Topology = started.GetTopology()
+		}
+		s.coordinators = membership.NewClient(&localCoordinatorHost{s.relays, c.Key.ID(), started}, &s.live.Coordinators)
 		return started, err
 	})
 	if err != nil {

@@ -117,7 +117,13 @@ func (n *Node) start(c Config) (err error) {
 		c.Hooks.WrapStores(&peerConfig)
 	}
 	n.catalog = peerConfig.Catalog
-	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(n.host, peerConfig) })
+	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) {
+		started, err := peer.New(n.host, peerConfig)
+		if err == nil {
+			n.useRouterForRelays(started.Router)
+		}
+		return started, err
+	})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -45,9 +46,13 @@ type process struct {
 	calls                      *callstats.Table
 	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
 	getAddedStatistics func() transport.Statistics
-	// coordinators is used only on the loop.
+	// coordinators and relays carry an operator's calls, and are used only on the loop. relays has its own
+	// budget, so those calls cannot cost a lease.
 	coordinators *membership.Client
-	surveys      surveyCache
+	relays       *relay.Host
+	// resolveView, if set, fetches the view from which relays selects the relays to a server.
+	resolveView func(server identity.PeerID, done func())
+	surveys     surveyCache
 	// resources are closed after the loop, in reverse order.
 	resources []io.Closer
 	closeOnce sync.Once
