@@ -2,7 +2,6 @@ package membership
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -78,12 +77,13 @@ func (c *Client) recordReply(index int, reply wire.Message) {
 
 // selectAlternative returns whom to ask after index has failed. Among those outside
 // the bitmap tried, it prefers the one that answered last, which has a session, and
-// then the shards. That spares a lease the timeout at a coordinator that has crashed.
+// then the shards. That spares a lease the timeout at a coordinator that has crashed. For
+// the same reason it asks one again that knew no leader, before one that has timed out.
 func (c *Client) selectAlternative(index int, tried uint16) int {
 	count := len(*c.committee)
-	for _, preferred := range []uint16{1 << c.answeredIndex, c.shards, math.MaxUint16} {
+	for _, preferred := range []uint16{1 << c.answeredIndex &^ tried, c.shards &^ tried, ^tried, ^(uint16(1) << index)} {
 		for offset := range count {
-			if next := (index + offset) % count; preferred&^tried&(1<<next) != 0 && !c.isAvoided(next) {
+			if next := (index + offset) % count; preferred&(1<<next) != 0 && !c.isAvoided(next) {
 				return next
 			}
 		}

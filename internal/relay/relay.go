@@ -59,6 +59,8 @@ type Host struct {
 	routes *simplelru.LRU[identity.Endpoint, *route]
 	// failedHosts is the IP addresses of the relays that failed last, for any target.
 	failedHosts []netip.Addr
+	// lastCoordinator has given the latest reply of any coordinator, unless it has failed as a relay since.
+	lastCoordinator identity.Endpoint
 	// searches has the calls that await a Ping to their target.
 	searches map[identity.Endpoint][]*call
 	// Calls to coordinators have their own budget and capacity, so that nothing else can cost a lease.

@@ -17,6 +17,8 @@ const (
 	costJitter = 20 * time.Millisecond
 	// SharedHostCost is added for an IP address that is known to have a broken link.
 	SharedHostCost = time.Second
+	// turnCost outweighs all that selectRelay adds for earlier failures, which may have been repaired long ago.
+	turnCost = -5 * SharedHostCost
 )
 
 // direct is the relay of a call that uses none.
@@ -74,6 +76,7 @@ func (h *Host) IsRelayed(target identity.Endpoint) bool { return h.getRelay(targ
 func (h *Host) recordReply(target, relay identity.Endpoint) {
 	if h.isCoordinator(target.ID) {
 		h.controlBudget.all = streak{} // only an outage of all coordinators slows their attempts
+		h.lastCoordinator = target
 	}
 	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
 		h.routes.Remove(target)
@@ -84,6 +87,9 @@ func (h *Host) recordReply(target, relay identity.Endpoint) {
 
 // recordFailedHost notes that a prompt reply through relay, which may be direct, has not come.
 func (h *Host) recordFailedHost(relay identity.Endpoint) {
+	if relay == h.lastCoordinator {
+		h.lastCoordinator = direct
+	}
 	if relay != direct && !slices.Contains(h.failedHosts, relay.Address.Addr()) {
 		h.failedHosts = appendRecent(h.failedHosts, relay.Address.Addr(), maxRelayCount)
 	}
@@ -119,7 +125,7 @@ func (h *Host) recheckLink(target identity.Endpoint) {
 	if now < r.recheckTime {
 		return
 	}
-	r.recheckTime = now + flow.GetBackoff(h.network.RequestTimeout, maxRecheckInterval, r.recheckCount)
+	r.recheckTime = now + min(flow.GetBackoff(h.network.RequestTimeout, maxRecheckInterval, r.recheckCount), h.getMaxRecheckDelay(target))
 	if r.recheckCount++; r.recheckCount > 1 { // the last one has failed
 		h.brokenLinkEnd = now + 2*maxRecheckInterval
 	}
@@ -128,6 +134,18 @@ func (h *Host) recheckLink(target identity.Endpoint) {
 			h.recordReply(target, direct)
 		}
 	})
+}
+
+// getMaxRecheckDelay is short for a coordinator: when an outdated relay fails, finding the
+// direct link again takes longer than an election, and a large part of a lease.
+func (h *Host) getMaxRecheckDelay(target identity.Endpoint) time.Duration {
+	switch {
+	case !h.isCoordinator(target.ID):
+		return maxRecheckInterval
+	case h.isCoordinator(h.self):
+		return h.getSilenceDelay(target)
+	}
+	return h.network.RenewInterval / 2
 }
 
 func (h *Host) canRelay(target identity.Endpoint) bool {
@@ -152,10 +170,14 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 		candidates = h.Topology.ListRelays(target, isCoordinator, h.random)
 	}
 	r, hasRoute := h.routes.Peek(target)
+	// A coordinator that has just answered, usually with a redirect to target, reaches both sides.
+	if last := h.lastCoordinator; isCoordinator && last != direct && last != target && !h.routes.Contains(last) && !slices.Contains(tried, last) {
+		return Candidate{Endpoint: last}, true
+	}
 	if isCoordinator { // they have little time to spare, but are all that a new network has
 		cost := h.network.RenewInterval / 8
 		if h.countTurns(tried) < maxTurnCount && hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
-			cost = -SharedHostCost // they take turns with the servers, which the target may be cut off from
+			cost = turnCost // they take turns with the servers, which the target may be cut off from
 		}
 		for _, coordinator := range h.network.Coordinators {
 			candidates = append(candidates, Candidate{coordinator, cost})
