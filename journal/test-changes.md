@@ -897,6 +897,10 @@ The verdicts are those of a model that did not write the changes.
 | Test | Change | Independent verdict |
 |---|---|---|
 | The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Not reviewed. |
+| `TestFullTableKeepsItsClients` | It expected that clients beyond a limit count for nothing, which is [bug 341](bug-341-full-subnet-hides-old-clients.md). It still requires a bounded table and the first client's full weight, now from another subnet than the flood, and that the flood weighs only its cap. | Not reviewed. |
+| `TestHistoryShareRange` | An upgraded client that had stopped still raised the lower bound to 80%, which is [bug 344](bug-344-departed-peers-open-a-gate.md). The case expects 75%. | Not reviewed; stricter. |
+| The lab's monitor and `lab/probe` | They skipped a status with any unenforced keyspace. Since [bug 350](bug-350-status-requires-a-dropped-keyspace.md) that would skip a policy whose successor drops one, so they skip only an added one. | Not reviewed. |
+| `TestUnavailableNamesItsCauseAndTheRemedy` | The 16 replicas that crash now exclude the one that the reader asks first. Its timeouts and assertions are the same. Before, it needed one of the 4 survivors among the 7 that the reader asks within 2 s. That failed for 2 of 16 seeds both before and after the fix of [bug 382](bug-382-outdated-routes-cost-leases.md), which made its own seed one of them. In that case the reason still says that no server answered, and names the reader's connection. | Not reviewed. |
 
 ## A full filter is no source
 

@@ -132,7 +132,14 @@ func TestUnavailableNamesItsCauseAndTheRemedy(t *testing.T) {
 	expectReason(n, n.OldClient, absent, "20 without a membership lease", "restart the coordinators")
 	simtest.Start(n.Coordinators...)
 	n.WaitUntilReady()
-	simtest.Crash(n.GetReplicas(simtest.OldVersion, absent)[:16]...)
+	// The reader asks the other replicas only once one has answered, so the first that it asks survives.
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		if query, isQuery := message.(*wire.Query); isQuery && query.Read != nil && from == n.OldClient.Endpoint {
+			n.Observe = nil
+			others := slices.DeleteFunc(n.GetReplicas(simtest.OldVersion, absent), func(replica *simulation.Node) bool { return replica.Endpoint == to })
+			simtest.Crash(others[:16]...)
+		}
+	}
 	expectReason(n, n.OldClient, absent, "16 did not reply", "Retry in 3s")
 	n.Run(n.Config.MembershipLease)
 	expectReason(n, n.OldClient, absent, "20 held by a suspected split", "wayfern membership declare-crashed")
