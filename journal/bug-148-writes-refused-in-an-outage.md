@@ -19,3 +19,5 @@ State: fixed
 **Cost.** The small side of a split renews records for G, so it can extend one that the other side then reports missing. After a suspected split the hold covers that; after losses one by one it belongs to [bug 3](bug-3-staggered-splits.md).
 
 A first version let a minority renew without a limit, which brought back [bug 2](bug-2-hold-ends-at-write-grace.md). No rule on those servers can prevent both: they get the same messages whether the others have crashed or are cut off. An expiry breaks no promise, and a miss does. So while the coordinators and at least 10 of a key's replicas are down for over G, or the others have restarted, its records are not renewed, and expire if that lasts. Lookups are then `UNAVAILABLE`, and a running provider restores the records once a majority is back: `TestMinorityOfReplicasRenewsNothingAfterTheWriteGraceOrARestart`.
+
+Since then, [one or two survivors renew nothing](thin-records.md).

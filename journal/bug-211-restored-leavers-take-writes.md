@@ -26,3 +26,5 @@ No rule prevents both:
 - The coordinators receive the same messages as when the leavers are gone for good. The case needs no suspect, since 9 restored leavers suffice. To hold their keys, they would have to hold every key whose replicas churn has replaced, without a time limit.
 
 A server of `e1c6e05` makes no listing check at all, and only its upgrade changes that.
+
+**With intents.** The other side does have a filter entry for the key. But it has the same entry for every record whose provider went offline, and the same graceful stops under ordinary churn. [Thin records](thin-records.md) has that variant's cost.

@@ -1,6 +1,6 @@
 # Bug 3: small or staggered splits count as churn
 
-State: partly fixed; the rest shown impossible
+State: partly fixed; every variant for the rest causes a worse bug
 
 **Found by** a model's review of the journal and documents.
 
@@ -25,9 +25,6 @@ A missing confirmation, as from an earlier release, under bulk writes or after a
 
 No rule can exclude that while a server stores a write in one round. Let a provider reach one leased server, which is then cut off, and later a second and a third likewise. Each holder acted as it must for any write. The others receive the same messages as after three unrelated crashes, after which absence must be provable, or 30% churn an hour would hold every key within hours. `TestRecordThatEachHolderTakesJustBeforeItsCutIsNotMissing` is that case, and is expected to fail. A second round, in which a server keeps a record only once a write quorum has it, would give the reader the same `NOT_FOUND`, and lose the record too.
 
-Two other ways to the same state could be closed, and are also expected to fail. In both the reader's answer would stay `NOT_FOUND`, and only the copies would be fewer:
-
-- `TestRecordThatSpreadsAmongCutOffServersIsNotMissing` needs a ban on repair among servers without a listing. Those cannot tell a split from an outage, in which the ban would leave a `STORED` record on its last survivor. That weakens promise 1.
-- `TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing` needs a ban on their renewals. That was tried, and caused [bug 148](bug-148-writes-refused-in-an-outage.md).
+`TestRecordThatSpreadsAmongCutOffServersIsNotMissing` reaches the same state by repair, and is also expected to fail. A renewal reached it most easily, for a whole `write_grace`. That is [now closed](thin-records.md), but for the seconds around a cut. That entry also has the attempts with intents.
 
 **Limits**, by reading. No loss stays pending for a server of a release without requested spreads. A replaced disk counts as a loss only within the expiry window, and a graceful stop not at all; the record then has fewer than 3 running holders.

@@ -22,3 +22,5 @@ A grant's age first counted from its request. With a round trip of 100 ms, healt
 **Still open.** The record is `NOT_FOUND` from the start of its holders until the first push arrives. That took over 1 s while the push waited for a failed renewal, and now takes 50 to 100 ms in the simulator; a large store takes as long as its comparison. The test demands `FOUND` after 0.25, 1 and 1.5 s, and its lookup at the start is expected to fail.
 
 No fix can close the window. Until a started holder's first message arrives, every other peer has seen exactly what it sees if the three have crashed for good, and then absence must be provable, or churn would make every key `UNAVAILABLE`. The holders are not ready meanwhile.
+
+**With intents.** The reproduction on real processes got its 3 holders from a renewal after staggered cuts, which [no longer happens](thin-records.md). The window remains for a record that got there in another way. Withholding absence for every key with a filter entry would close it, and make all expired content `UNAVAILABLE` under ordinary churn.

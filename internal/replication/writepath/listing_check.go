@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -12,7 +13,8 @@ import (
 // listed servers, and a server that falls silent alone is presumed crashed. So a server takes new
 // records only while a recent grant, or a majority of its replicas, shows that it is listed and not
 // cut off alone. It renews the records that it holds for WriteGrace longer, unless the check shows
-// its removal. A later renewal would outlast the hold of a split, which it cannot tell from an outage.
+// its removal, or fewer replicas of its view than start a hold. Any other renewal could outlast or
+// lack the hold of a split, which it cannot tell from an outage.
 //
 // A server that has restarted without a grant counts only for renewals. Its disk may be a backup
 // from before a leave or a removal, and then no hold counts it.
@@ -24,6 +26,8 @@ type listingCheck struct {
 	expiryTime, retryTime time.Duration
 	// renewalExpiryTime is expiryTime for the checks that also count unvalidated servers.
 	renewalExpiryTime time.Duration
+	// hasFellowReplicas means that the latest check has reached enough replicas to start a hold, this server included.
+	hasFellowReplicas bool
 }
 
 // getMaxListingAge returns the silence after which coordinators consider a member overdue.
@@ -37,7 +41,7 @@ func (h *WriteHandler) isListingConfirmed() bool {
 
 func (h *WriteHandler) mayRenewRecords() bool {
 	expiryTime := h.listingCheck.renewalExpiryTime
-	return h.Member.IsListedInNewestView() &&
+	return h.Member.IsListedInNewestView() && h.listingCheck.hasFellowReplicas &&
 		(h.Member.IsWithinWriteGrace() || expiryTime > 0 && h.Router.Uptime() < expiryTime+h.Router.Network.WriteGrace)
 }
 
@@ -78,7 +82,7 @@ func (h *WriteHandler) startListingCheck() {
 	c, v, network, startTime := &h.listingCheck, h.Member.GetNewestView(), h.Router.Network, h.Router.Uptime()
 	c.isRunning, c.retryTime = true, startTime+network.RenewInterval/2
 	keys, minCount := v.GetKeys(v.FindMember(h.Self)), network.GetQuorums().GetListingQuorum(v.GetReplicaCount())
-	hasQuorum := func(sets []keyspace.Set) bool {
+	hasQuorum := func(sets []keyspace.Set, minCount int) bool {
 		return len(sets) >= minCount && !keyspace.SelectAtLeast(minCount, sets).IsEmpty()
 	}
 	replicas := h.ListReplicas(v, keys)
@@ -94,10 +98,10 @@ func (h *WriteHandler) startListingCheck() {
 			return
 		}
 		isOutdated := h.Member.GetNewestView() == nil || h.Member.GetNewestView().Epoch != v.Epoch
-		if !isOutdated && hasQuorum(confirmed) {
+		if !isOutdated && hasQuorum(confirmed, minCount) {
 			c.renewalExpiryTime = startTime + h.getMaxListingAge()
 		}
-		hasPassed := !isOutdated && hasQuorum(validated)
+		hasPassed := !isOutdated && hasQuorum(validated, minCount)
 		if hasPassed {
 			c.expiryTime = startTime + h.getMaxListingAge()
 		}
@@ -105,7 +109,7 @@ func (h *WriteHandler) startListingCheck() {
 		case isOutdated && h.Member.IsListedInNewestView():
 			h.startListingCheck()
 		case isDone:
-			c.isRunning = false
+			c.isRunning, c.hasFellowReplicas = false, hasQuorum(confirmed, min(minCount, quorum.MinHolderCount))
 			h.resumeWrites(hasPassed && h.Member.MayBeListed())
 		}
 	}

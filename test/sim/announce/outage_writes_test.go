@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -36,7 +36,7 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 	for _, survivorCount := range []int{14, 11, 10, 3, 1} {
 		for _, isRestarted := range []bool{false, true} {
 			isMinority, checkCount := survivorCount <= 10, 4
-			if isMinority && isRestarted {
+			if isMinority && isRestarted || survivorCount < quorum.MinHolderCount {
 				checkCount = 1 // it renews nothing, but serves what has not expired
 			}
 			t.Run(fmt.Sprintf("%d survivors, restarted %t", survivorCount, isRestarted), func(t *testing.T) {
@@ -94,6 +94,19 @@ func TestMinorityOfReplicasRenewsNothingAfterTheWriteGraceOrARestart(t *testing.
 	}
 }
 
+// Fewer than 3 lost servers start no hold, so a reader on the other side would miss what they had renewed.
+func TestTwoCutOffReplicasRenewNothingThatOthersDeny(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.ShortenRecordLifetime, extendWriteGrace)
+	content, provider := n.Store(n.OldClient, 1)[0], n.OldClient
+	n.Partition(append(n.GetReplicas(simtest.OldVersion, content)[:2], provider))
+	n.Run(2 * n.Config.RecordLifetime)
+	n.ExpectOutcome(n.NewClient, content, lookup.NotFound)
+	n.ExpectOutcome(provider, content, lookup.Unavailable)
+	n.Heal()
+	n.Run(n.Config.RecordLifetime)
+	n.ExpectFound([][]byte{content}, provider)
+}
+
 // A repeated announce, like the retry of a few ids, renews with a Store instead of an Extend.
 func TestMinorityOfReplicasRenewsRecordsOfAStoreAndTakesNoNewOne(t *testing.T) {
 	n := simtest.NewNetwork(t, 20, 0, simtest.DisableTimedRepair)
@@ -116,14 +129,14 @@ func TestMinorityOfReplicasRenewsRecordsOfAStoreAndTakesNoNewOne(t *testing.T) {
 	}
 }
 
-// The server that is cut off last cannot tell the split from an outage, and repair copies its renewals to the others.
+// The server that is cut off last cannot tell the split from an outage, and repair would copy its renewals to the others.
 func TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing(t *testing.T) {
 	t.Parallel()
 	t.Run("after the write grace", func(t *testing.T) {
 		prepareStaggeredRenewal(simtest.NewNetwork(t, 24, 0, simtest.ShortenRecordLifetime))(t)
 	})
 	t.Run("within the write grace", func(t *testing.T) {
-		knownbug.ExpectFailure(t, 3, prepareStaggeredRenewal(simtest.NewNetwork(t, 24, 0, simtest.ShortenRecordLifetime, extendWriteGrace)))
+		prepareStaggeredRenewal(simtest.NewNetwork(t, 24, 0, simtest.ShortenRecordLifetime, extendWriteGrace))(t)
 	})
 }
 
