@@ -24,11 +24,11 @@ func TestGuaranteesAndKnownIssuesNameExistingTests(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{"docs/guarantee-tests.md", "docs/known-issues.md"} {
-		page, err := fs.ReadFile(root, path)
-		names := regexp.MustCompile(namePattern).FindAllString(string(page), -1)
-		if err != nil || len(names) == 0 {
-			t.Fatalf("%s names %d tests, with error %v", path, len(names), err)
+	const guaranteesPath = "docs/guarantee-tests.md"
+	for _, path := range append(listKnownIssues(t), guaranteesPath) {
+		names := regexp.MustCompile(namePattern).FindAllString(readPage(t, path), -1)
+		if path == guaranteesPath && len(names) == 0 {
+			t.Fatalf("%s names no test", path)
 		}
 		for _, name := range names {
 			if !isDeclared[name] {

@@ -1,6 +1,6 @@
 # Bug 10: a split lowered the write quorum
 
-State: fixed
+State: partly fixed
 
 **Found by** a model's review of the journal and the documents.
 

@@ -127,3 +127,5 @@ A sixth run, with 70 servers and little load, logged the filter gaps that lasted
 | A server that has pulled a replica since its restart stands for it, as it does for records | It weakens nothing, and covers replicas that leave or lose their disks after the power loss. It cannot help if one was lost before. |
 
 [A later entry](recovery-targets.md#gaps-after-a-power-loss) has what was built of that, and why most such gaps must stay.
+
+**Tests of what remains.** These are expected to fail: `TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled`, `TestSuspectsThatStopBeyondASplitHoldNoKeyAfterTheHeal`, `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect` and `TestLossesThatTookNoWritesCountForOneHorizon`.

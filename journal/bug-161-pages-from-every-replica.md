@@ -1,6 +1,6 @@
 # Bug 161: a reader on a slow link never got most providers of a long list
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the Go API and the clients.
 

@@ -1,6 +1,6 @@
 # Bug 19: three colluding bridges misplaced records for good
 
-State: fixed
+State: partly fixed
 
 **Found by** a model's review of the journal and the documents.
 

@@ -1,6 +1,6 @@
 # Bug 2: the hold of a split ends before its records expire
 
-State: fixed
+State: partly fixed
 
 **Found by** a model's review of the journal and documents, and shown by the model that tested client histories (`known_bugs.py 2`).
 

@@ -1,6 +1,6 @@
 # Bug 259: repair renewed the records of suspects whose hold had ended
 
-State: fixed
+State: partly fixed
 
 **Found by** the model that fixed [bug 260](bug-260-sibling-suspects-are-never-cleared.md), by reading and then on real processes (`repair_renews_other_region.py`; its control passes).
 

@@ -1,6 +1,6 @@
 # Bug 266: the sample passed while only unreachable old servers had the records
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Before each reply, a sampled server pings the other listed v1 replicas, through relays if needed. It refuses the keys for which 3 do not answer, and the leader retries with any replica. A refusal can only delay the mark.
 
-**Tests.** `TestSampleWaitsWhileThreeListedReplicasAreUnreachable` also shows that 2 such servers delay nothing. On real processes the network now stays in prefer-new and all 60 records are found. With working relays it still reaches new-only.
+**Tests.** `TestPassWaitsWhileThreeListedReplicasAreUnreachable` also shows that 2 such servers delay nothing. On real processes the network now stays in prefer-new and all 60 records are found. With working relays it still reaches new-only.
 
 **Cost.** One ping to each replica for each request of a sample. Three listed servers that answer no upgraded replica delay an exhaustive sample until they do, or are stopped, and the status does not name them.
 

@@ -1,6 +1,6 @@
 # Bug 284: a crash during a leave hid a record in a split
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that checked every removal after [bug 282](bug-282-unprepared-downgrade-ends-a-hold.md).
 

@@ -1,6 +1,6 @@
 # Bug 304: coordinators on slow disks had no leader
 
-State: fixed
+State: partly fixed
 
 **Found** in two runs of about 30 real servers whose coordinators shared a disk with builds: there was no leader for the last 100 to 140 s.
 

@@ -1,6 +1,6 @@
 # Bug 45: deleting `WATERMARK` kept nothing of a catalog with one bad block
 
-State: fixed
+State: partly fixed
 
 **Found by** testers (models) of the providers and of the operator's tools.
 

@@ -1,6 +1,6 @@
 # Bug 80: a full server with a gap never freed space
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester (a model) of the replicas.
 

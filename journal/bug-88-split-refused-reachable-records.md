@@ -1,6 +1,6 @@
 # Bug 88: a split made a reader refuse reachable records
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested histories of calls under faults.
 

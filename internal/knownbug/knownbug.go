@@ -22,7 +22,7 @@ import (
 func ExpectFailure(t testing.TB, bugNumber int, assert func(t testing.TB)) {
 	t.Helper()
 	AllowFailure(t, bugNumber, assert)
-	t.Fatalf("the assertions of known bug %d passed: remove the marker and its row in docs/known-issues.md", bugNumber)
+	t.Fatalf("the assertions of known bug %d passed: remove the marker and its line under \"Known issues\" in README.md", bugNumber)
 }
 
 // AllowFailure is ExpectFailure for a bug that depends on real time or on

@@ -1,0 +1,11 @@
+# Bug 419: an overload by occasional clients costs more than its excess
+
+State: open
+
+**Found by** a model that ran `simulated-overload-clients.json`.
+
+**How it shows.** 5,000 occasional clients at 5 and 15 times the capacity get 165 and 78 answers a second, of about 330. The target is 80%.
+
+**Cause.** A client with one lookup has no history from which to limit itself, so servers spend their time on lookups that fail. [Several steps were tried](occasional-clients.md).
+
+**Test.** `simulated-overload-clients.json`, which `make test` does not run.
