@@ -49,6 +49,15 @@ func (c *Clock) GetNetworkTime() (time.Time, int) {
 	return time.UnixMilli(c.origins.GetMedian()).Add(c.local.Uptime()), len(c.origins)
 }
 
+// GetTimeBounds returns the local and the network's time in ascending order. One wrong clock is only one of them.
+func (c *Clock) GetTimeBounds() (earlier, later time.Time) {
+	earlier = c.local.Now()
+	if later, _ = c.GetNetworkTime(); later.Before(earlier) {
+		return later, earlier
+	}
+	return earlier, later
+}
+
 // IsWithinTolerance reports whether the local wall clock is within ε of the network's.
 func (c *Clock) IsWithinTolerance() bool {
 	networkTime, _ := c.GetNetworkTime()

@@ -71,7 +71,8 @@ type pageReader struct {
 // readPage passes to done the first records in bounds, as an absence quorum holds them.
 func readPage(router *routing.Router, holder *replica.Replica, bounds record.Range, done func(*page, *wire.Failure)) {
 	snapshot := holder.Member.NewSnapshot()
-	r := &pageReader{router: router, holder: holder, view: holder.Member.GetView(), bounds: bounds, cutoff: router.Now().UnixMilli()}
+	now, _ := router.GetTimeBounds() // a fast clock must not empty the page
+	r := &pageReader{router: router, holder: holder, view: holder.Member.GetView(), bounds: bounds, cutoff: now.UnixMilli()}
 	prefix, isCovered := findCoveredPrefix(getPosition(bounds.Lower), holder.Member.GetSampledKeys(snapshot))
 	refusal := wire.NewFailure(wire.FailureRefused, "this server may lack records at the start of the range")
 	if !isCovered {

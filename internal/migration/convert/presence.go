@@ -144,7 +144,8 @@ func (c *presenceCheck) askReplicas(done func()) {
 
 func (c *presenceCheck) askServer(server identity.Endpoint, v *view.View, indexes []int, done func()) {
 	request := &wire.Presence{Context: c.router.Directory.NewContext(newVersion, v, nil)}
-	minExpiry := c.router.Now().Add(getMinRemainingTime(&c.router.Network.Parameters)).UnixMilli()
+	_, now := c.router.GetTimeBounds() // a slow clock must not accept a copy that is about to expire
+	minExpiry := now.Add(getMinRemainingTime(&c.router.Network.Parameters)).UnixMilli()
 	for _, index := range indexes {
 		request.Keys = append(request.Keys, newPresenceKey(&c.records[index], minExpiry))
 	}

@@ -118,14 +118,8 @@ func TestHoldersConvertOnlyTheRecordsThatV2Lacks(t *testing.T) {
 	}
 }
 
-// One replica more than F refuses, so the others hold the records but form no write quorum.
-// Every server holds all of v1, so each range is one page, and the status counts all its misses.
-func TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived(t *testing.T) {
-	const storedCount, missingCount = 100, 5
-	n := simtest.NewNetwork(t, 20, 20, simtest.UseShortLifetime)
-	n.Store(n.NewClient, storedCount)
-	runUntilShortlyBeforeThePass(n)
-	key, missing := virtual.NewKey(9999), n.NewContents(missingCount)
+// refuseInV2 has one replica more than F refuse the records of key, so the others hold them but form no write quorum.
+func refuseInV2(n *simtest.Network, key identity.Key) {
 	simtest.InterceptRequests(listUpgradedServers(n)[:n.Config.FaultCount+1], func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
 		isRefused := false
 		switch request := request.(type) {
@@ -139,6 +133,32 @@ func TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived(t *testing.T) {
 		}
 		return isRefused
 	})
+}
+
+// A page with misses is retried at other holders, so each range eventually reaches the one to which all records look expired.
+func TestHolderWithAFastClockEndsNoBlockedPass(t *testing.T) {
+	n := simtest.NewNetwork(t, 9, 9, simtest.UseShortLifetime)
+	runUntilShortlyBeforeThePass(n)
+	key, missing := virtual.NewKey(9999), n.NewContents(3)
+	refuseInV2(n, key)
+	n.GetServers()[8].Host.SetClockOffset(time.Hour)
+	for range 40 {
+		writeOnlyV1(n, key, missing)
+		n.Run(n.Config.ReannounceInterval)
+	}
+	if status := n.GetMigrationStatus(); status.Keyspaces[1].Complete {
+		t.Errorf("v2 is complete although it lacks %d records:\n%s", len(missing), status.Format())
+	}
+}
+
+// Every server holds all of v1, so each range is one page, and the status counts all its misses.
+func TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived(t *testing.T) {
+	const storedCount, missingCount = 100, 5
+	n := simtest.NewNetwork(t, 20, 20, simtest.UseShortLifetime)
+	n.Store(n.NewClient, storedCount)
+	runUntilShortlyBeforeThePass(n)
+	key, missing := virtual.NewKey(9999), n.NewContents(missingCount)
+	refuseInV2(n, key)
 	for range 4 {
 		writeOnlyV1(n, key, missing)
 		n.Run(n.Config.ReannounceInterval)
