@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base32"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,13 +39,21 @@ func TestConnectorKeepsTopicsAndPassesBlocksThatKuboCannotRead(t *testing.T) {
 	provider.run("block", "rm", lazyChunks[0])
 	provider.run("files", "cp", "/ipfs/"+lazy, "/a")
 	later, _ := addChunks("later", "--pin=false", "--to-files=/b")
+	// The root of one pin is lost from the datastore, which ends Kubo's listing of all pins.
+	damaged, _ := addChunks(fmt.Sprintf("%16d%16d", 3, 4))
+	_, pinnedChunks := addChunks(fmt.Sprintf("%16d%16d", 5, 6))
+	removeBlockFile := func(id string) {
+		key := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(cid.MustParse(id).Hash())
+		requireNoError(t, os.Remove(filepath.Join(provider.repository, "blocks", key[len(key)-3:len(key)-1], key+".data")))
+	}
+	removeBlockFile(damaged)
 	client.startProcess("--kubo-api", provider.getRPCURL().String())
-	for _, id := range []string{topic, collected, lazy, lazyChunks[1], later} {
+	for _, id := range []string{topic, collected, lazy, lazyChunks[1], later, pinnedChunks[0]} {
 		provider.waitForOutcome(id, lookup.Found)
 	}
 
 	provider.run("pin", "rm", collected)
-	provider.run("block", "rm", collected)
+	removeBlockFile(collected) // "block rm" would fail at the damaged pin
 	provider.waitForOutcome(collected, lookup.NotFound)
 	requireNotFound(t, lazyChunks[0], provider.router)
 	provider.waitForOutcome(topic, lookup.Found)
