@@ -32,7 +32,7 @@ type Workers interface {
 
 // systemDriver is the Driver of a real process.
 type systemDriver struct {
-	*transport.Transport
+	loop   *Loop
 	timers *workqueue.TimerQueue
 }
 

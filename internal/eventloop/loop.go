@@ -61,6 +61,7 @@ type Loop struct {
 	// outbound call then opens a NAT for inbound's port, so a dial-back to that
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
+	otherFamily       otherFamilyTransport
 	timers            *workqueue.TimerQueue
 	driver            Driver
 	// sharedWorkers replace those of the lanes that yield to slow reads.
@@ -141,9 +142,10 @@ func Open(config Config) (_ *Loop, err error) {
 		if l.outbound, err = transport.Open(transportConfig); err != nil {
 			return nil, errors.Join(err, l.inbound.Close())
 		}
+		l.otherFamily.configure(transportConfig)
 	}
 	l.timers = workqueue.NewTimerQueue()
-	l.setDriver(systemDriver{l.outbound, l.timers})
+	l.setDriver(systemDriver{l, l.timers})
 	go l.runGoroutine()
 	return l, nil
 }
@@ -160,7 +162,11 @@ func (l *Loop) GetStatistics() transport.Statistics {
 	if l.outbound == l.inbound {
 		return l.inbound.GetStatistics()
 	}
-	return l.inbound.GetStatistics().Add(l.outbound.GetStatistics())
+	statistics := l.inbound.GetStatistics().Add(l.outbound.GetStatistics())
+	if other := l.otherFamily.getOpened(); other != nil {
+		return statistics.Add(other.GetStatistics())
+	}
+	return statistics
 }
 
 // GetBundleLoad is that of the outbound transport.
@@ -188,6 +194,9 @@ func (l *Loop) Close() error {
 	<-l.done
 	l.timers.Close()
 	err := errors.Join(l.inbound.Close(), l.outbound.Close())
+	if other := l.otherFamily.getOpened(); other != nil {
+		err = errors.Join(err, other.Close())
+	}
 	for index := range l.lanes {
 		l.lanes[index].workers.Close()
 	}

@@ -13,7 +13,7 @@ import (
 
 // Seal implements host.Host.
 func (l *Loop) Seal(to identity.Endpoint, request wire.Message, options host.CallOptions) ([]byte, func([]byte) (wire.Message, error), error) {
-	sealed, open, err := l.outbound.Seal(to, wire.Encode(request), NewCallOptions(request, options))
+	sealed, open, err := l.selectTransport(to.Address).Seal(to, wire.Encode(request), NewCallOptions(request, options))
 	return sealed, func(sealedReply []byte) (wire.Message, error) {
 		switch payload, err := open(slices.Clone(sealedReply)); {
 		case errors.Is(err, transport.ErrSealAgain):
