@@ -54,7 +54,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Records of {{ $labels.instance }} will lapse unless their renewal is confirmed soon."
+          summary: "Records of {{ $labels.instance }} will lapse unless their renewal is confirmed soon. Run `wayfern provide status` there for the cause."
       - alert: WayfernAnnounceBacklog
         expr: wayfern_provider_unconfirmed_cids > 0 and delta(wayfern_provider_unconfirmed_cids[10m]) >= 0
         for: 30m
@@ -134,7 +134,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Keyspace v{{ $labels.keyspace }} has too few servers to confirm a write."
+          summary: "Keyspace v{{ $labels.keyspace }} has too few servers to confirm a write. Start or upgrade servers until it has 8."
       - alert: WayfernKeysAffected
         expr: max by (keyspace, operation) (wayfern_affected_keys_ratio) > 0
         for: 5m
@@ -152,7 +152,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Adoption is below the gate of the current phase, so the network will step back."
+          summary: "Adoption is below the gate of the current phase, so the network will step back. Upgrade the peers of `wayfern migration blockers`, or run `wayfern migration hold`."
       - alert: WayfernV1WritesNeeded
         expr: max(wayfern_migration_v1_resume_needed) == 1
         for: 2m

@@ -118,7 +118,7 @@ func newProvideRestoreCommand(program Program) *cobra.Command {
 		Short: "Create the catalog of a stopped peer from a backup in FILE, or on standard input if that is -",
 		Long: `Create the catalog of a stopped peer from a backup in FILE, or on standard input if that is -.
 
-Ids that were withdrawn after the backup stay withdrawn. For an old backup that takes a lookup
+Ids whose withdrawal has reached their holders stay withdrawn. For an old backup that takes a lookup
 of every id: those without a record are left out, and printed one per line.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run,

@@ -70,7 +70,7 @@ func newInstallCommand() *cobra.Command {
 	var flags *directoryFlags
 	command := &cobra.Command{
 		Use:   "install [FILE] --data-dir D",
-		Short: "Copy a server's certificate from FILE or standard input; a running server uses it at once",
+		Short: "Copy a server's certificate from FILE or standard input; a running server uses it within two renewals",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			input := command.InOrStdin()

@@ -23,7 +23,7 @@ func newNetworkCommand() *cobra.Command {
 		newNetworkShowCommand(),
 		newChangeCommand("set KEY=VALUE...", "Change parameters on every peer", cobra.MinimumNArgs(1), parseParameterChange),
 		newChangeCommand("replace-coordinator OLD_PEER_ID PEER_ID@HOST:PORT", "Give a coordinator another key or address", cobra.ExactArgs(2), parseReplacement),
-		newChangeCommand("add-coordinators PEER_ID@HOST:PORT...", "Add coordinators, which you start afterwards", cobra.MinimumNArgs(1), parseAddition),
+		newChangeCommand("add-coordinators PEER_ID@HOST:PORT...", "Add coordinators; start them first", cobra.MinimumNArgs(1), parseAddition),
 		newChangeCommand("remove-coordinator PEER_ID", "Remove the last coordinator", cobra.ExactArgs(1), parseRemoval),
 		newListOperatorsCommand(), newAddOperatorCommand(), newRemoveOperatorCommand(), newRebuildCommand(),
 	)

@@ -69,8 +69,8 @@ func newWaiveProviderCommand() *cobra.Command {
 		}
 		return nil, err // the command itself names the provider
 	})
-	command.Long = `Let version 2 become complete without the records of a provider that the status names
-as blocking. Readers will then get "not found" for those of its records that only v1 has.`
+	command.Long = `Let a keyspace become complete without the records of a provider that the status names
+as blocking. Readers will then get "not found" for those of its records that it lacks.`
 	command.Flags().Func("provider", "`PEER_ID` of the provider (required)", func(text string) (err error) {
 		if unsigned.Provider != (identity.PeerID{}) {
 			return errors.New("one command waives one provider")
