@@ -921,10 +921,15 @@ The verdicts are those of a model that did not write the changes.
 The reproduction of [bug 367](bug-367-return-step-cannot-work.md) ran the step that has been removed. Its replacement runs the new step, and requires confirmed writes and all ids found. Not reviewed.
 
 `TestHistoryOnFollower` expected a refusal for a view of 10 members after H. It now expects the view then, and the refusal after H + K ([bug 361](bug-361-small-past-disables-filters.md)).
-| `TestPendingWithdrawalsSurviveAReopening` | It follows the new arguments of `UpdatePendingWithdrawals`, and also checks a changed row. | Not reviewed. |
-| The mutations "the sending of withdrawals" and "the exception for later announces" | They follow the moved code. The second also removes the serials that holders skip, which are the same exception. | Not reviewed. |
-| `TestEveryMessageRoundTrips`, `TestDecodeRejectsMalformedMessages` | They sort an `Extend`'s key prefixes, and treat its new field and its reply's as extensions. | Not reviewed. |
 
 ## One survivor renews nothing
 
 In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running survivor demanded renewals. That server gets the same messages as the last one of a staggered split, whose renewal was a wrong answer ([thin records](thin-records.md)). The case now demands that it serves what has not expired, as the restarted one does. `TestTwoCutOffReplicasRenewNothingThatOthersDeny` checks the answers after the expiry, and the record's return. The cases of 3, 10, 11 and 14 survivors are unchanged.
+
+## Withdrawals
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestPendingWithdrawalsSurviveAReopening` | It follows the new arguments of `UpdatePendingWithdrawals`, and also checks a changed row. | Not reviewed. |
+| The mutations "the sending of withdrawals" and "the exception for later announces" | They follow the moved code. The second also removes the serials that holders skip, which are the same exception. | Not reviewed. |
+| `TestEveryMessageRoundTrips`, `TestDecodeRejectsMalformedMessages` | They sort an `Extend`'s key prefixes, and treat its new field and its reply's as extensions. | Not reviewed. |
