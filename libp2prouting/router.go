@@ -189,20 +189,27 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 	go func() {
 		defer close(providers)
 		sent := map[wayfern.PeerID][]multiaddr.Multiaddr{}
+		hasExpiredRecord := false
 		send := func(provider wayfern.Provider) {
-			if previous, isSent := sent[provider.ID]; isSent && slices.EqualFunc(previous, provider.Addresses, multiaddr.Multiaddr.Equal) {
+			previous, isSent := sent[provider.ID]
+			if isSent && slices.EqualFunc(previous, provider.Addresses, multiaddr.Multiaddr.Equal) || !isSent && len(sent) == count {
 				return
 			}
-			sent[provider.ID] = slices.Clone(provider.Addresses) // the receiver may modify its slice
-			select {
-			case providers <- peer.AddrInfo{ID: convertID(provider.ID), Addrs: provider.Addresses}:
-			case <-ctx.Done():
+			addresses := slices.Clone(provider.Addresses) // the receiver may modify its slice
+			if sendBeforeExpiry(ctx, providers, provider) {
+				sent[provider.ID] = addresses
+			} else {
+				hasExpiredRecord = true
 			}
 		}
 		for {
 			found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
+			hasExpiredRecord = false
 			for _, provider := range found.Providers {
 				send(provider)
+			}
+			if hasExpiredRecord && ctx.Err() == nil { // it may have been renewed
+				continue
 			}
 			if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
 				r.config.OnLookupError(id, err)
@@ -219,6 +226,21 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 		}
 	}()
 	return providers
+}
+
+// sendBeforeExpiry reports whether the receiver took provider before its record expired and ctx ended.
+func sendBeforeExpiry(ctx context.Context, providers chan<- peer.AddrInfo, provider wayfern.Provider) bool {
+	remaining := time.Until(provider.ExpiresAt)
+	if remaining <= 0 {
+		return false
+	}
+	select {
+	case providers <- peer.AddrInfo{ID: convertID(provider.ID), Addrs: provider.Addresses}:
+		return true
+	case <-time.After(remaining):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // FindPeer returns the addresses of a peer that has announced through a Router or

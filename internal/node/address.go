@@ -64,9 +64,8 @@ func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 	})
 	ips = make([]netip.Addr, len(endpoints))
 	// Calls go to both address families, so a client on 0.0.0.0 can be in an IPv6 network.
-	isIPv4Only := n.endpoint.Address.Addr().Is4() && n.sourceIP.ip.Is4()
 	for i, endpoint := range endpoints {
-		if !endpoint.Address.IsValid() || isIPv4Only && !endpoint.Address.Addr().Unmap().Is4() {
+		if !endpoint.Address.IsValid() {
 			continue
 		}
 		if ip, err := n.hooks.getSourceIP(endpoint.Address); err != nil {
@@ -80,13 +79,14 @@ func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 
 // selectSourceIP follows the first of routed, the route to the first coordinator. While that
 // is unknown, local or of another family it keeps previous if isAssigned, because a change
-// renews every record. Only otherwise do the other routes count. previous may be invalid.
+// renews every record. Only otherwise do the other routes count, first those of its family. previous may be invalid.
 func selectSourceIP(previous netip.Addr, isAssigned bool, routed []netip.Addr) netip.Addr {
 	isRemote := func(ip netip.Addr) bool { return ip.IsValid() && !ip.IsLoopback() }
 	if isAssigned && isRemote(previous) && (len(routed) == 0 || !isRemote(routed[0]) || routed[0].BitLen() != previous.BitLen()) {
 		return previous
 	}
-	for _, isUsable := range []func(netip.Addr) bool{isRemote, netip.Addr.IsValid} {
+	isRemoteOfSameFamily := func(ip netip.Addr) bool { return isRemote(ip) && ip.BitLen() == previous.BitLen() }
+	for _, isUsable := range []func(netip.Addr) bool{isRemoteOfSameFamily, isRemote, netip.Addr.IsValid} {
 		if index := slices.IndexFunc(routed, isUsable); index >= 0 {
 			return routed[index]
 		}

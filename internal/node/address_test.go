@@ -145,6 +145,7 @@ func TestDefaultAddressDoesNotDependOnACoordinatorsName(t *testing.T) {
 			file.HostNames = map[identity.PeerID]config.HostName{coordinator.ID: {Name: "coordinator.test", Port: coordinator.Address.Port()}}
 			c := newConfig(t, file, config.RoleClient)
 			c.Settings.Listen = netip.MustParseAddrPort("0.0.0.0:0")
+			c.Hooks.IsInterfaceAddress = func(netip.Addr) bool { return true }
 			c.Hooks.GetSourceIP = func(destination netip.AddrPort) (netip.Addr, error) {
 				switch {
 				case destination == coordinator.Address:
@@ -166,6 +167,31 @@ func TestDefaultAddressDoesNotDependOnACoordinatorsName(t *testing.T) {
 				closeNode(t, provider)
 			}
 		})
+	}
+}
+
+// The network gets an IPv6 address, and the provider's host loses the IPv4 address.
+func TestDefaultAddressLeavesALostIPv4Address(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	c := newConfig(t, network.Config.Clone(), config.RoleClient)
+	c.Network.Bootstrap, c.Settings.Listen = []identity.Endpoint{network.Servers[0].Endpoint()}, netip.MustParseAddrPort("0.0.0.0:0")
+	for _, local := range []netip.Addr{netip.MustParseAddr("192.0.2.9"), netip.MustParseAddr("2001:db8::9")} {
+		if local.Is6() {
+			c.Network.Bootstrap = append(c.Network.Bootstrap, identity.Endpoint{ID: identity.GenerateKey().ID(), Address: netip.AddrPortFrom(netip.IPv6Loopback(), network.Servers[0].Endpoint().Address.Port())})
+		}
+		c.Hooks.IsInterfaceAddress = func(ip netip.Addr) bool { return ip == local }
+		c.Hooks.GetSourceIP = func(destination netip.AddrPort) (netip.Addr, error) {
+			if destination.Addr().Is6() != local.Is6() {
+				return netip.Addr{}, errors.New("no route")
+			}
+			return local, nil
+		}
+		provider := startNode(t, c)
+		if published := getPublishedAddresses(t, network, provider); len(published) != 1 || !strings.Contains(published[0], local.String()) {
+			t.Errorf("the record has addresses %v, expected one with %s", published, local)
+		}
+		closeNode(t, provider)
 	}
 }
 

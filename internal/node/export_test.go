@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -61,4 +62,11 @@ func (n *Node) GetReportedAddresses() (addresses []string) {
 		addresses = append(addresses, address.String())
 	}
 	return addresses
+}
+
+// PassStreamedResult returns what the onResult of a FindStream gets once it is the turn of item.
+func (n *Node) PassStreamedResult(ctx context.Context, item StreamedResult) (passed StreamedResult, err error) {
+	s := &findStream{node: n, options: lookup.Options{Timeout: time.Minute}, onResult: func(result StreamedResult) { passed = result }}
+	err = s.passResult(ctx, &item)
+	return passed, err
 }

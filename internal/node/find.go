@@ -9,6 +9,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -24,10 +25,39 @@ func (n *Node) Find(ctx context.Context, multihash []byte, options lookup.Option
 	if err := cmp.Or(contentid.ValidateMultihash(multihash), checkLookupOptions(options)); err != nil {
 		return lookup.Result{}, err
 	}
-	onProvider := options.OnProvider
-	if onProvider == nil {
+	if options.OnProvider == nil {
 		return n.runLookup(ctx, multihash, options)
 	}
+	return findWithCallback(ctx, multihash, options, n.runLookup)
+}
+
+// lookupFunc is Node.runLookup.
+type lookupFunc func(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error)
+
+// findWithCallback passes each provider to options.OnProvider once, and only before its expiry. If a
+// record expires while that blocks, it repeats the lookup, since the record may have been renewed.
+func findWithCallback(ctx context.Context, multihash []byte, options lookup.Options, runLookup lookupFunc) (lookup.Result, error) {
+	onProvider, isPassed := options.OnProvider, map[identity.PeerID]bool{}
+	for {
+		earlierCount := len(isPassed)
+		options.OnProvider = func(provider lookup.Provider) {
+			if !isPassed[provider.ID] && !isExpired(provider) && len(isPassed) < cmp.Or(options.Limit, lookup.DefaultLimit) {
+				isPassed[provider.ID] = true
+				onProvider(provider)
+			}
+		}
+		result, err := streamLookup(ctx, multihash, options, runLookup)
+		if err != nil || len(isPassed) == earlierCount || !hasExpiredProvider(result.Providers) {
+			return result, err
+		}
+	}
+}
+
+func isExpired(provider lookup.Provider) bool { return !provider.Expiry.After(time.Now()) }
+
+// streamLookup runs options.OnProvider on the calling goroutine.
+func streamLookup(ctx context.Context, multihash []byte, options lookup.Options, runLookup lookupFunc) (lookup.Result, error) {
+	onProvider := options.OnProvider
 	// The buffer holds every provider, so a slow caller never blocks the loop.
 	providers := make(chan *lookup.Provider, cmp.Or(options.Limit, lookup.DefaultLimit))
 	options.OnProvider = func(provider lookup.Provider) {
@@ -43,7 +73,7 @@ func (n *Node) Find(ctx context.Context, multihash []byte, options lookup.Option
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		result, err = n.runLookup(ctx, multihash, options)
+		result, err = runLookup(ctx, multihash, options)
 	}()
 	for {
 		select {

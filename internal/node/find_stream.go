@@ -127,7 +127,9 @@ func (s *findStream) findBulk(ctx context.Context, batch []*StreamedResult, open
 			for index, provider := range item.Providers {
 				item.Providers[index] = dropInvalidAddresses(provider)
 			}
-			s.passResult(item)
+			if err := s.passResult(ctx, item); err != nil {
+				return err
+			}
 			continue
 		}
 		select {
@@ -174,22 +176,18 @@ func (s *findStream) startBulk(ctx context.Context, r *reader, part []*StreamedR
 
 // hasExpiredProvider reports whether a result has waited too long for a slow caller.
 func hasExpiredProvider(providers []lookup.Provider) bool {
-	now := time.Now()
-	return slices.ContainsFunc(providers, func(provider lookup.Provider) bool { return !provider.Expiry.After(now) })
+	return slices.ContainsFunc(providers, isExpired)
 }
 
 func (s *findStream) findSingly(ctx context.Context, open <-chan *StreamedResult) error {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(singleLookupConcurrency)
 	for item := range open {
-		lookups.Go(func() (err error) {
-			if item.Result, err = s.node.Find(ctx, item.CID.Hash(), s.options); errors.Is(err, flow.ErrQueueFull) {
-				item.Result, err = lookup.Result{Outcome: lookup.Unavailable, Reason: err.Error()}, nil
+		lookups.Go(func() error {
+			if err := s.findOne(ctx, item); err != nil {
+				return err
 			}
-			if err == nil {
-				s.passResult(item)
-			}
-			return err
+			return s.passResult(ctx, item)
 		})
 		if ctx.Err() != nil {
 			break
@@ -198,8 +196,23 @@ func (s *findStream) findSingly(ctx context.Context, open <-chan *StreamedResult
 	return lookups.Wait()
 }
 
-func (s *findStream) passResult(item *StreamedResult) {
+func (s *findStream) findOne(ctx context.Context, item *StreamedResult) (err error) {
+	if item.Result, err = s.node.Find(ctx, item.CID.Hash(), s.options); errors.Is(err, flow.ErrQueueFull) {
+		item.Result, err = lookup.Result{Outcome: lookup.Unavailable, Reason: err.Error()}, nil
+	}
+	return err
+}
+
+// passResult repeats the lookup if a record has expired during the wait for onResult.
+// It keeps its turn meanwhile, or the next result could expire in the same way.
+func (s *findStream) passResult(ctx context.Context, item *StreamedResult) error {
 	s.resultMutex.Lock()
 	defer s.resultMutex.Unlock()
+	if hasExpiredProvider(item.Providers) {
+		if err := s.findOne(ctx, item); err != nil {
+			return err
+		}
+	}
 	s.onResult(*item)
+	return nil
 }

@@ -24,6 +24,7 @@ func TestSourceIPChangesOnlyOnEvidence(t *testing.T) {
 		"the uplink has returned":      {second, true, []netip.Addr{first, second}, first},
 		"the address is gone":          {first, false, []netip.Addr{unknown, second}, second},
 		"a remote route has appeared":  {loopback, true, []netip.Addr{unknown, loopback, first}, first},
+		"a new address of the family":  {first, false, []netip.Addr{ipv6, second}, second},
 		"the host has moved into IPv6": {first, false, []netip.Addr{ipv6}, ipv6},
 	} {
 		if selected := selectSourceIP(testCase.previous, testCase.isAssigned, testCase.routed); selected != testCase.expected {
