@@ -40,6 +40,8 @@ type overload struct {
 	priority flow.Priority
 	// cancelWait ends the wait for the limiter, and release frees the slot that follows.
 	cancelWait, release func()
+	// queueTime is the part of the timeout that the wait has taken.
+	queueTime time.Duration
 	// cancelPreview and releasePreview do the same for the preview, and may be nil.
 	cancelPreview, releasePreview func()
 	// slotServedCount is servedCount when the lookup got its last slot.
@@ -110,7 +112,8 @@ func (l *lookup) endPreview() {
 
 func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
-	l.options.Timeout -= now - l.startTime
+	l.queueTime = now - l.startTime
+	l.options.Timeout -= l.queueTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
 	if l.servedCount == 0 && l.isOverloadConfirmed() && l.Router.IsBackingOff() && !l.Router.IsAwaitingAdmission() {
 		l.shedReason = networkOverloadReason

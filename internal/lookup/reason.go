@@ -55,13 +55,13 @@ func (l *lookup) describeUnavailable() string {
 	case !l.hasReply && l.cancelPolicyWait != nil && l.Router.IsConnected():
 		return "servers answer, but this peer cannot verify their policy: " + connectionRemedy
 	case !l.hasReply:
-		return fmt.Sprintf("no server answered within %v: %s", l.options.Timeout.Round(time.Millisecond), connectionRemedy)
+		return fmt.Sprintf("no server answered within %v: %s", (l.queueTime + l.options.Timeout).Round(time.Millisecond), connectionRemedy)
 	case l.isRefused():
 		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; no server with a membership lease answered to confirm that it is current", l.getPolicy().MinReadVersion)
 	case !l.isClockTrusted():
 		return fmt.Sprintf("the local clock differs from that of most servers by more than %v: set the clock", l.Router.Network.ClockTolerance)
 	}
-	return fmt.Sprintf("no provider was found, and absence could not be proven within %v", l.options.Timeout.Round(time.Millisecond)) + l.describeSearches(false)
+	return fmt.Sprintf("no provider was found, and absence could not be proven within %v", (l.queueTime+l.options.Timeout).Round(time.Millisecond)) + l.describeSearches(false)
 }
 
 // describeReply says why a reply is not authoritative, or returns "".

@@ -1,6 +1,7 @@
 package lookup_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,5 +35,23 @@ func TestReasonNamesThePageThatPreventsNotFound(t *testing.T) {
 	result := findWithOptions(n, reader, content, lookup.Options{Timeout: n.Config.RequestTimeout / 2})
 	if expected := "19 of 20 replicas gave a conclusive answer, and 18 are needed, but a server has named a page"; result.Outcome != lookup.Unavailable || !strings.Contains(result.Reason, expected) {
 		t.Errorf("the lookup ended %s with the reason %q, expected unavailable with %q", result.Outcome, result.Reason, expected)
+	}
+}
+
+// More lookups start than the limiter admits at once.
+func TestReasonNamesTheWholeTimeoutOfALookupThatWaited(t *testing.T) {
+	const timeout, lookupCount = 8 * time.Second, 200
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLeases)
+	simtest.Crash(n.GetServers()[:3]...)
+	timeoutPattern, counts := regexp.MustCompile(`within ([^;:]+)`), map[string]int{}
+	for _, content := range n.PlantIntents(n.NewContents(lookupCount)) {
+		n.OldClient.Peer.Find(content, lookup.Options{Timeout: timeout}, func(result lookup.Result) {
+			if match := timeoutPattern.FindStringSubmatch(result.Reason); match != nil {
+				counts[match[1]]++
+			}
+		})
+	}
+	if n.Run(2 * timeout); len(counts) != 1 || counts[timeout.String()] == 0 {
+		t.Errorf("the reasons name the timeouts %v, expected only %v", counts, timeout)
 	}
 }
