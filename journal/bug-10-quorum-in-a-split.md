@@ -15,3 +15,5 @@ State: partly fixed
 **Cost.** With over F suspects and under 15 members, announces are `UNCONFIRMED` until the suspects return, servers join, the hold ends or an operator declares them crashed. The records are still written, found and retried. Since [bug 2](bug-2-hold-ends-at-write-grace.md) a hold lasts at least H. Counting suspects only for G, or not counting those that a joiner has replaced, would cost less. But the coordinators' side cannot tell whether a suspect runs, so either lowers the quorum in a long split.
 
 The same holds for [replacements in a small network](operator-remedies.md#replacements-in-a-small-network).
+
+**Test of what remains.** `TestAnnounceIsStoredAfterTwoReplacementsInASmallNetwork` is expected to fail.

@@ -41,3 +41,5 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 | The first jump of a new disk is not committed, so a backup from before its first grant passed if the leader crashed. | A saved state without a view starts as a new incarnation. It covers nothing, so that costs no copy. | `TestBackupFromBeforeTheFirstGrantIsANewIncarnation` |
 
 **Cost.** See [verification](verification.md).
+
+**Test of what remains.** `TestCatalogThatIsRestoredAfterALifetimeProvidesNoWithdrawnID` is expected to fail. It restores a copy of a catalog after the holders have dropped the expired withdrawal.

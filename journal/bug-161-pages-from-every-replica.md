@@ -31,3 +31,5 @@ In the first attempt a fetch of a later page delayed every proof, as that of a f
 **Limit.** A lookup still receives 3 to 7 copies of the list. At 200 kbit/s the default timeout is too short for that: the new reader's list was partial, and the old reader got `UNAVAILABLE`.
 
 **Cost.** A round trip more if the first 3 servers that are read are silent. If all replicas fall silent in the middle of a list, the partial result comes at the default timeout instead of after 3 s.
+
+**Test of what remains.** `TestReaderOnAVerySlowLinkGetsEveryPageWithinTheDefaultTimeout` is expected to fail.

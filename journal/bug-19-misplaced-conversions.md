@@ -15,3 +15,5 @@ The provider cannot compute a position, so it must believe some bridges. A mispl
 **Tests.** `TestRecordThatThreeBridgesMisplacedIsCorrected`, `TestEachConversionIsCheckedOnlyOnce`. The bug has no script.
 
 **Cost.** Three more bridges see each multihash of an old provider, once, and the bytes of its conversions double. After an upgrade, an existing catalog is checked once too.
+
+**Test of what remains.** `TestRecordThatColludingBridgesAlsoCheckedIsCorrected` is expected to fail. It shows that colluders need no luck if the provider's requests to the other bridges are lost during the check.

@@ -28,3 +28,5 @@ The first version was taken back, because two fault tests on real processes fail
 A minority cannot tell a split from an outage, and the coordinators cannot tell it from a crash. So either its records expire, or every 3 crashes hold their keys until an operator acts. The first was chosen; [bug 148](bug-148-writes-refused-in-an-outage.md) has that cost.
 
 The listing quorum was sought in the parent of a suspect's present region, which caused [bug 258](bug-258-region-splits-end-a-hold.md).
+
+**Test of what remains.** `TestHoldOfThreeSuspectsEndsBesideElevenCrashedServersOfAnotherRegion` is expected to fail. It shows the [cost of bug 259's fix](bug-259-repair-renews-another-region.md): all holds of the keyspace last until `declare-crashed`.

@@ -24,3 +24,5 @@ Neighbors corroborate each other, so a count is now also bounded by the whole ne
 **Tests.** `TestRelayedHeartbeatsWeighAsOneSubnet`, `TestThreeColludingServersCauseNoStep`, `TestColludingServersCannotMoveTheCensusOfALargeNetwork`, `TestCrowdedClientsCauseNoStepBack`.
 
 **Cost.** A server counts at most `max_clients_per_subnet` clients that reach it only through relays. Clients that choose ids on a few servers are undercounted in the direction that delays a step.
+
+**Test of what remains.** `TestThreeColludingServersCauseNoStepInASmallNetwork` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 266: the sample passed while only unreachable old servers had the records
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the operator's tools.
 
@@ -15,3 +15,5 @@ State: partly fixed
 **Cost.** One ping to each replica for each request of a sample. Three listed servers that answer no upgraded replica delay an exhaustive sample until they do, or are stopped, and the status does not name them.
 
 **Limits.** Both follow from the code, and were not run. A sample that finds 300,000 records in other ranges passes without the refused ones. One that runs just after the partition heals can precede repair, and then relies on the providers' retries reaching v2.
+
+**Since then,** [passes](proven-completeness.md) have replaced the sample, which removes both limits. A pass covers every range, and its holder reads the other replicas itself. `TestPassJustAfterAHealConvertsTheRecordsOfOldServers` passes with repair disabled.

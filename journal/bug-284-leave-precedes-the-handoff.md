@@ -25,3 +25,5 @@ State: partly fixed
 **Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`, `TestLeaveExpeditesTheCopiesOfTheReplicasThatStay`, `TestLeaverKeepsItsLeaseDuringItsFirstPush`.
 
 **Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects. So can servers that are too slow: with 24 servers and 35,000 records on 3 shared cores, 12 that stopped at once all exceeded 5 s, before and after the fix, and 4 became suspects in the version that kept no lease during the push. With 4,000 records, all 12 finished.
+
+**Test of what remains.** `TestWriteDuringTheFirstPushOfALeaveIsNotMissingInASplit` is expected to fail. It gets `NOT_FOUND` for a record that reaches its 3 holders at the end of the leaver's first push. A second comparison after the lease is given up, only if a write has arrived, was not tried.

@@ -23,3 +23,5 @@ The two were not measured separately. Raising the timeouts instead would have sl
 **Tests.** `TestCoordinatorsWithEquallySlowDisksKeepAndReplaceTheirLeader` has writes of up to 0.4, 1, 2 and 5 election timeouts, with 5 seeds each. Without the fix, leases lapse within 4 s in all runs from 1 on. `TestLeaderWhoseDiskAloneIsSlowIsReplaced` passes before and after.
 
 **What is left.** A grant waits until the leader has applied all committed entries, which needs its own write. With writes of up to 5 s and a lease of 3 s, the leader stayed, but leases lapsed in 3 of 5 runs. Joins always wait for a commit.
+
+**Test of what remains.** `TestWritesThatOutlastALeaseCostNoLease` is expected to fail.

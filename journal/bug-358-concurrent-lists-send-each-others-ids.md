@@ -6,6 +6,6 @@ State: open
 
 **How it shows.** Eight concurrent lists take 101 s, against 15 s one after another.
 
-**Cause.** By reading, each list pages over the whole catalog's unsent ids, not only its own (`announce/bulk.go`, `pager.go`).
+**Cause.** A list's sweep sends every id between its first and last serial, and concurrent lists interleave their serials (`announce/bulk.go`, `pager.go`).
 
-**Test.** None yet.
+**Test.** `TestConcurrentListsSendEachEntryOnce` is expected to fail. Two lists of two chunks each send 39% more entries than they have.

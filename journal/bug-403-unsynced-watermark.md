@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A record store syncs `WATERMARK` only when it opens and closes, which [saves one fsync a write](syncs.md). After the loss of power, that file is as old as the log.
 
-**Test.** None yet.
+**Test.** `TestRecordStoreNoticesALogThatIsLostWithThePower` is expected to fail. Syncing the watermark again would fix it, but lowered the rate of commits by 37% in that measurement, and would not protect against a snapshot, which has the same effect.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Servers cannot extend a provider's signed lease, and a minority must not accept renewals without limit ([bug 2](bug-2-hold-ends-at-write-grace.md)). A deadline needs a majority (`replication/refresh`).
 
-**Test.** None yet.
+**Test.** `TestRecordOutlastsALongOutageOfCoordinatorsAndTenReplicas` is expected to fail. The overload and the deadline have none.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** The stop waits only for a rate of conversion (`migration/completeness/schedule.go`). The rule was [loosened](proven-completeness.md#a-stop-that-fits-60-million-records) after the main job had missed new-only.
 
-**Test.** None yet.
+**Test.** `TestV2HasEveryRecordWhenV1WritesStop` is expected to fail. With development parameters, v2 lacks a third of 3,000 records at the stop. It does not run the later outage.

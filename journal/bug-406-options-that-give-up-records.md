@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Each of these lets a reader prove absence without asking servers that may have the record (`lookup/fallback.go`, `migration/passes.go`). That is their purpose, and an operator chooses them.
 
-**Test.** None yet.
+**Test.** `TestReaderWithSkipV1ReadsFindsARecordThatOnlyV1Has` is expected to fail. The three commands have none.

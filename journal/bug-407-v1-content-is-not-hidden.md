@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A claim is the same in both keyspaces, so that holders can convert it, and reconciliation answers every member (`replication/reconcile/answer.go`).
 
-**Test.** None yet.
+**Test.** `TestServerThatJoinsInNewOnlyLearnsNoMultihash` is expected to fail. The renewals and withdrawals have none.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A v2 claim does not sign its position, and a renewal compares only 64 bits of it (`replication/writepath/extend.go`).
 
-**Test.** None yet.
+**Test.** `TestRenewalRestoresALostRecordBesideAPlantedClaim` is expected to fail. Its set-up shows that the renewal restores the record without the planted claim.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Deadlines are not signed, so a holder believes the writer (`replication/writepath/deadlines.go`).
 
-**Test.** None yet.
+**Test.** `TestRecordWithAnInventedDeadlineIsNotMissingInASplit` is expected to fail. `start_small_quorum` has none.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Small intents are anonymous, so forged source addresses escape the subnet rate (`replication/writepath/intent.go`). A filter that omits an entry can prove nothing.
 
-**Test.** None yet.
+**Test.** `TestFloodOfAnonymousIntentsCostsNoProofOfAbsence` is expected to fail. It lowers the limit to 8 entries.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A [prekey](prekeys.md) lasts up to 2 h (`transport/server_prekey.go`), and a client uses one ephemeral key for several servers. Both save a round trip or CPU time.
 
-**Test.** None yet.
+**Test.** `TestDelayedPrekeyRequestDoesNotRun` is expected to fail. The memory dump and the linking have none.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A reader believes three refusals (`lookup/overload.go`), and a restarted coordinator believes three [witnesses](bug-13-restored-disks.md) (`coordinator/witness.go`).
 
-**Test.** None yet.
+**Test.** `TestThreeNearServersThatReportALastingOverloadEndNoLookup` and `TestThreeFalseWitnessesPreventNoElection` are expected to fail. Two faulty servers have neither effect.

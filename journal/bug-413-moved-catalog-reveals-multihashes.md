@@ -8,4 +8,4 @@ State: open
 
 **Cause.** A new network starts in serve-both, and a provider fills every required keyspace.
 
-**Test.** None yet.
+**Test.** `TestCatalogFromANewOnlyNetworkRevealsNoMultihashInAnother` is expected to fail. A provider that left v1 empty would hide its records from old readers, and one that refused to start would need a new option to override that. Neither was built.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** The survivors cannot know what the lost majority committed ([bug 17](bug-17-dead-ends.md)), and new servers have no source for the former ones' records.
 
-**Test.** None yet.
+**Test.** `TestRebuiltNetworkProvesAbsenceWithoutAWaiver` is expected to fail. The replacement of all v2 servers has none.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Such a pull counts for the puller's own verification, but is not logged for others (`replication/recovery/pull_log.go`).
 
-**Test.** None yet.
+**Test.** `TestPullFromASourceWithoutAGrantEndsTheWaitOfOthers` is expected to fail.

@@ -8,4 +8,4 @@ State: open
 
 **Cause.** Only an upgraded holder can prove a range complete (`migration/passes.go`), and a merge needs space for its output (`store/disk/merge_space.go`).
 
-**Test.** None yet.
+**Test.** `TestMarkDoesNotWaitForARangeWithoutAnUpgradedHolder` is expected to fail. The blocking provider and the merges have none.

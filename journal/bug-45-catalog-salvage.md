@@ -17,3 +17,5 @@ A tester (a model) broke my first version twice, because Pebble takes damage at 
 **Cost.** The first start without a watermark reads the whole catalog. A salvage needs space for two more copies, and an old provider converts its ids again.
 
 **Limits.** A table whose index, properties or footer is corrupt is lost whole, and a log loses the damaged batch. Their withdrawals are lost with them. A kill just after the salvage loses its warning, but `catalog.damaged` remains.
+
+**Test of what remains.** `TestCatalogWithoutWatermarkKeepsTheItemsOfATableWithACorruptFooter` is expected to fail.

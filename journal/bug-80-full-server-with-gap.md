@@ -15,3 +15,5 @@ State: partly fixed
 **Cost.** The successors that have not caught up lose a source.
 
 **Limits.** Deleting entries frees no lease, so a server at `max_lease_bytes` recovers only as leases expire.
+
+**Test of what remains.** `TestDeletionOfAllEntriesFreesTheLeaseQuota` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 88: a split made a reader refuse reachable records
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested histories of calls under faults.
 
@@ -37,3 +37,5 @@ The script still failed in some runs: 14 to 48% of the reachable lookups in 3 ru
 ## Later
 
 The [limiter's redesign](limiter.md) removed what was left. Silence no longer lowers the limit at all, so the probes of each quarter of the keyspace are gone too.
+
+The fix of [bug 275](bug-275-unstable-path-taken-for-overload.md) has since removed that: `TestShortStallInASplitCostsNoLookupOfAReachableRegion` passes with a stall of 1 s too. The script was not run again.

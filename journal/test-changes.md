@@ -933,3 +933,12 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 | `TestPendingWithdrawalsSurviveAReopening` | It follows the new arguments of `UpdatePendingWithdrawals`, and also checks a changed row. | Not reviewed. |
 | The mutations "the sending of withdrawals" and "the exception for later announces" | They follow the moved code. The second also removes the serials that holders skip, which are the same exception. | Not reviewed. |
 | `TestEveryMessageRoundTrips`, `TestDecodeRejectsMalformedMessages` | They sort an `Extend`'s key prefixes, and treat its new field and its reply's as extensions. | Not reviewed. |
+
+## Known issues in the README
+
+| Test | Change |
+|---|---|
+| `TestKnownIssuesListEveryBugWhoseTestIsExpectedToFail` | It reads the README's section, and also finds markers whose first argument is a field. |
+| `TestGuaranteesAndKnownIssuesNameExistingTests` | It reads the journal entries that the README links, since those now name the tests. |
+| `TestReadmeHasAtMostTenLimits` | Renamed. The page whose link it required is gone, and `TestKnownIssuesAreTheBugsThatAreNotFixed` checks the section that replaces it. |
+| `TestShortStallInASplitCostsNoLookupOfAReachableRegion` | It keeps its cases, and gains a stall of 1 s. |

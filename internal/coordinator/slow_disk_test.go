@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 )
 
 // slowDisk is a host and its storage. Offloaded work that writes ends after half to all of maxWriteTime.
@@ -99,4 +100,17 @@ func TestLeaderWhoseDiskAloneIsSlowIsReplaced(t *testing.T) {
 	})
 	c.world.Run(c.network.MembershipLease)
 	c.assertNever(time.Minute, "lapsed lease", c.hasLapsedLease)
+}
+
+func TestWritesThatOutlastALeaseCostNoLease(t *testing.T) {
+	c, disks := newSlowDiskCluster(t, 1)
+	for _, disk := range disks {
+		disk.maxWriteTime = 3 * c.network.MembershipLease
+	}
+	hasLapsed := c.world.RunUntil(2*time.Minute, c.hasLapsedLease)
+	knownbug.ExpectFailure(t, 304, func(t testing.TB) {
+		if hasLapsed {
+			t.Errorf("a lease has lapsed at %v", c.world.Elapsed())
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -101,4 +102,15 @@ func TestLaterListingQuorumProlongsAHoldUnlessThreeDisksReturn(t *testing.T) {
 		}
 	}
 	l.expectLastingSuspects(0)
+}
+
+func TestHoldOfThreeSuspectsEndsBesideElevenCrashedServersOfAnotherRegion(t *testing.T) {
+	l, ids := newFourRegionLeader(t, 31)
+	l.addSuspects(ids[0][:11], ids[1][:3])
+	l.advanceTwoHorizons()
+	knownbug.ExpectFailure(t, 2, func(t testing.TB) {
+		if count := l.getBase().GetSuspectCount(); count > 11 {
+			t.Errorf("%d suspects remain after two horizons, expected at most 11", count)
+		}
+	})
 }

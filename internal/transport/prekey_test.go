@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
@@ -387,4 +388,17 @@ func FuzzPrekeyRequest(f *testing.F) {
 			t.Errorf("the handler got %+v, expected at most one anonymous request", requests)
 		}
 	})
+}
+
+// The client gives up after its first packet, which reaches the server a prekey interval later.
+func TestDelayedPrekeyRequestDoesNotRun(t *testing.T) {
+	client, server, attacker := openPeer(t), openPeer(t), listenUDP(t, loopbackIPv4)
+	diverted := identity.Endpoint{ID: server.endpoint.ID, Address: udp.ConvertAddress(attacker.LocalAddr())}
+	startCall(client.Transport, diverted, []byte("read"), newPrekeyOptions(server.GetPrekey()))
+	waitUntil(t, "the client sends its request", func() bool { return len(client.conn.getPackets()) > 0 })
+	_ = client.Close()
+	server.server.getPrekey(time.Now().Add(identity.PrekeyInterval))
+	expireInboundState(server)
+	injectPackets(server.Transport, client.Address(), client.conn.getPackets()[0])
+	knownbug.ExpectFailure(t, 411, func(t testing.TB) { checkRequestCount(t, server, 0) })
 }

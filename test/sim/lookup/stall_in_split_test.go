@@ -17,10 +17,15 @@ import (
 
 // Servers that lose their leases in a split all start a repair, which delays their replies once.
 func TestShortStallInASplitCostsNoLookupOfAReachableRegion(t *testing.T) {
-	const stallDuration = 500 * time.Millisecond
 	for _, markedCount := range []int{0, 3} {
-		for _, stallOffset := range []time.Duration{2137 * time.Millisecond, 2274 * time.Millisecond, 4 * time.Second} {
-			t.Run(fmt.Sprintf("%d saturated replies after %v", markedCount, stallOffset), func(t *testing.T) {
+		for _, stall := range []struct{ offset, duration time.Duration }{
+			{2137 * time.Millisecond, 500 * time.Millisecond},
+			{2274 * time.Millisecond, 500 * time.Millisecond},
+			{4 * time.Second, 500 * time.Millisecond},
+			{2137 * time.Millisecond, time.Second},
+		} {
+			stallOffset, stallDuration := stall.offset, stall.duration
+			t.Run(fmt.Sprintf("%d saturated replies after a stall of %v at %v", markedCount, stallDuration, stallOffset), func(t *testing.T) {
 				n := simtest.NewNetwork(t, 56, 0, simtest.UseProductionLeases)
 				reader, contents := n.OldClient, n.Store(n.OldClient, 400)
 				isNear := func(position keyspace.Position) bool { return position.Bit(0) == 0 }
