@@ -15,3 +15,5 @@ The lies cannot be prevented. "I hold nothing" has no proof, and 20 servers of o
 **Tests.** `TestOneSubnetCannotFillALane`, `TestPriorityGivesNoSubnetMoreThanItsShare` and `TestSubnetBelowItsShareKeepsItsPriority`. `TestServersThatJoinAndDenyARecordCannotHideIt` passes with admission.
 
 **Cost.** That of bug 54. Under overload, a busy subnet can lose the later reads of admitted lookups; `TestOverloadCostsOnlyTheExcess` still passes.
+
+**Test of what remains.** `TestOwnersThatColludeCannotHideARecord` is expected to fail.

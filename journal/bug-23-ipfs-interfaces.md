@@ -15,3 +15,5 @@ State: fixed; the error handling of other software is a limit
 **Tests.** `TestFailedLookupKeepsItsChannelOpenUntilTheDeadline`, `TestFailedLookupWithoutADeadlineDiffersFromAbsence`, `TestConnectorFollowsKuboThroughCrashesAndFailedListings`.
 
 **Cost.** During an outage, a caller waits until its context ends, instead of 10 s. `ShouldCloseOnError` is for one whose context never does.
+
+**Test of what remains.** None. `FindProvidersAsync` of boxo's `contentrouter` has no error result, so no change in this project could make such a test pass.

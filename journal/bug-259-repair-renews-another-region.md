@@ -15,3 +15,5 @@ State: partly fixed
 **Cost**, by reading. After 11 neighbors crash, all holds of the keyspace last until those are declared crashed, so the holds that churn causes accumulate. So they do beside the three suspects of [bug 213](bug-213-election-extends-a-hold.md). A split of 11 neighbors that heals restarts H for the suspects of other regions. The leader scans the history in each epoch in which a hold may end.
 
 **Limit.** A quorum of a suspect's own region that had reported its removal, and of which 3 disks have returned within H, does not prolong its hold, as bug 213 requires. That relies on repair having given those disks the suspect's records. By reasoning it may not have if they met on a side with over 20 servers. This was not tested.
+
+**Test of what remains.** None. The limit follows from reasoning, and has not been reproduced.

@@ -1,12 +1,15 @@
 package lookup_test
 
 import (
+	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -41,4 +44,21 @@ func TestThreeNearServersThatReportALastingOverloadEndNoLookup(t *testing.T) {
 func TestReaderOnAVerySlowLinkGetsEveryPageWithinTheDefaultTimeout(t *testing.T) {
 	n := simtest.NewNetwork(t, 22, 0, simtest.UseProductionLeases)
 	knownbug.ExpectFailure(t, 161, prepareSlowLookupIn(n, simtest.OldVersion, lookup.DefaultTimeout/2, lookup.DefaultTimeout))
+}
+
+// Each owner stays within max_servers_per_owner.
+func TestOwnersThatColludeCannotHideARecord(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0)
+	content := n.Store(n.OldClient, 1)[0]
+	for index, server := range n.AddClosestServers(content, keyspace.ReplicaCount) {
+		server.Crash()
+		server.Endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(index + 1)}), 4100)
+		n.Certify(server, fmt.Sprint("owner", index/n.Config.MaxServersPerOwner))
+		server.Start()
+		denyRecords(server)
+	}
+	n.WaitUntilReady()
+	n.Run(4 * n.Config.RepairInterval)
+	result := n.OldClient.Find(content)
+	knownbug.ExpectFailure(t, 18, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.Found) })
 }
