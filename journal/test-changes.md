@@ -942,3 +942,6 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 | `TestGuaranteesAndKnownIssuesNameExistingTests` | It reads the journal entries that the README links, since those now name the tests. |
 | `TestReadmeHasAtMostTenLimits` | Renamed. The page whose link it required is gone, and `TestKnownIssuesAreTheBugsThatAreNotFixed` checks the section that replaces it. |
 | `TestShortStallInASplitCostsNoLookupOfAReachableRegion` | It keeps its cases, and gains a stall of 1 s. |
+## Certificates after a revocation
+
+`TestRevocationExpelsServersUntilTheyHaveALaterCertificate` and `TestRunningServerIsRevokedAndCertifiedAgain` wait for `clock_tolerance` before they issue the later certificate ([bug 396](bug-396-fast-clock-escapes-revocation.md)). Not reviewed.

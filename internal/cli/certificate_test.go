@@ -79,6 +79,7 @@ func TestRunningServerIsRevokedAndCertifiedAgain(t *testing.T) {
 	server := startProcess(t, directory)
 	server.readUntil(t, "not admitted: an operator has revoked this server")
 	expectRun(t, 0, "an operator has revoked this server", "status", "--api", server.apiURL)
+	time.Sleep(config.NewDevelopmentParameters(time.Hour).ClockTolerance) // an earlier certificate counts as revoked
 	certificate := expectRun(t, 0, "", "certificate", "issue", id, "--network", networkFile, "--owner=example.org", key)
 	expectRun(t, 0, "installed", "certificate", "install", writeFile(t, certificate), "--data-dir", directory)
 	for deadline := time.Now().Add(nodetest.ReadyTimeout); !strings.Contains(expectRun(t, 0, "", "membership", "list", api), "example.org"); time.Sleep(100 * time.Millisecond) {

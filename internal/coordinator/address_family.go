@@ -28,6 +28,14 @@ func (l *leader) checkAddressFamily(endpoint identity.Endpoint) *wire.Failure {
 	if len(references) == 0 {
 		references = base.SampleMembers(l.host.Random(), keyspace.Prefix{}, familySampleCount)
 	}
+	if len(references) == 0 { // the servers of a new network join in one epoch
+		for _, pending := range l.changes {
+			if pending.join != nil {
+				references = append(references, pending.join.Endpoint)
+			}
+		}
+		slices.SortFunc(references, func(a, b identity.Endpoint) int { return a.Address.Compare(b.Address) })
+	}
 	if len(references) == 0 || slices.ContainsFunc(references, hasFamily) {
 		return nil
 	}

@@ -40,17 +40,22 @@ func (l *leader) getIssueTime(id identity.PeerID) int64 {
 	return admissions.GetCertificate(id).IssueTime
 }
 
-// admitServer accepts the certificate of request if it is new and valid, and fails unless the server may have a lease.
-func (l *leader) admitServer(id identity.PeerID, request *wire.Renew) *wire.Failure {
+// admitServer fails unless the server may have a lease. It returns the certificate of request if that is new and valid.
+func (l *leader) admitServer(id identity.PeerID, request *wire.Renew) (*admission.Terms, *wire.Failure) {
 	var err error
 	if certificate := request.Certificate; certificate != nil && certificate.IssueTime > l.getIssueTime(id) {
 		if err = l.checkCertificate(id, certificate); err == nil {
-			l.pendingCertificates[id] = certificate.Terms
+			return &certificate.Terms, nil
 		}
 	}
 	if l.getIssueTime(id) != 0 {
-		return nil
+		return nil, nil
 	}
+	return nil, l.checkUncertified(id, request, err)
+}
+
+// checkUncertified is for a server without a valid certificate. err is why that of request is invalid, or nil.
+func (l *leader) checkUncertified(id identity.PeerID, request *wire.Renew, err error) *wire.Failure {
 	isKnown, wasRoutable := l.findLastListing(id)
 	isExpelled, isRoutable := l.roster.GetAdmissions().IsExpelled(id), admission.IsRoutable(request.Address)
 	switch {
@@ -72,8 +77,10 @@ func (l *leader) checkCertificate(id identity.PeerID, certificate *admission.Cer
 	if !l.isOperator(certificate.Operator) {
 		return fmt.Errorf("the certificate is signed by %s, which is not an operator of this network", certificate.Operator)
 	}
-	if admissions.IsRevoked(certificate.Terms) {
-		return errors.New("an operator has revoked the certificate, so this server needs a new one")
+	// The issuer's clock may have been ahead of the revoker's.
+	earliest := certificate.Terms
+	if earliest.IssueTime -= l.network.ClockTolerance.Milliseconds(); admissions.IsRevoked(earliest) {
+		return fmt.Errorf("an operator has revoked the certificate, so this server needs one that is issued over %s (clock_tolerance) after the revocation", l.network.ClockTolerance)
 	}
 	if err := errors.Join(certificate.Verify(l.network.ID, id), l.checkOperatorTime(certificate.IssueTime)); err != nil {
 		return err
@@ -86,7 +93,7 @@ func (l *leader) checkCertificate(id identity.PeerID, certificate *admission.Cer
 
 // checkOperatorTime refuses a future time. Such a certificate would escape a revocation, and such a revocation would void later certificates.
 func (l *leader) checkOperatorTime(unixMilliseconds int64) error {
-	if now := l.host.Now(); unixMilliseconds > now.Add(l.network.ClockTolerance).UnixMilli() {
+	if now, _ := l.getAgreedTime(); unixMilliseconds > now.Add(l.network.ClockTolerance).UnixMilli() {
 		return fmt.Errorf("the operator has signed the time %s, but the coordinators' clock shows %s",
 			time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}

@@ -201,6 +201,7 @@ func TestRevocationExpelsServersUntilTheyHaveALaterCertificate(t *testing.T) {
 	for _, s := range []*testServer{local, first, second, unused} {
 		s.assertRefused("revoked")
 	}
+	c.world.Run(c.network.ClockTolerance)
 	assertNoError(t, first.certify("a").renew())
 	future := &admission.Revocation{Owner: "b", Time: c.operator.host.Now().Add(time.Hour).UnixMilli()}
 	assertFailure(t, c.executeSigned(policy.Command{Kind: policy.CommandRevoke, Revocation: future}), wire.FailureRefused)
@@ -235,4 +236,40 @@ func TestRequiringCertificatesLosesNoMember(t *testing.T) {
 	if count := len(slices.DeleteFunc(list, func(s wire.ServerStatus) bool { return s.Owner != "a" })); count != len(members)-1 {
 		t.Errorf("%d servers are listed with their owner, expected %d", count, len(members)-1)
 	}
+}
+
+func TestRevocationCoversACertificateFromAFastClock(t *testing.T) {
+	c := newCluster(t, 1, 10)
+	s := c.newServer().moveToRoutableAddress()
+	terms := s.newTerms("a")
+	terms.IssueTime += c.network.ClockTolerance.Milliseconds()
+	s.certificate = admission.Issue(c.network.ID, virtual.NewKey(operatorKeyIndex), terms)
+	c.revoke("a")
+	s.assertRefused("revoked")
+}
+
+func TestCertificateOfAServerThatFailsToJoinIsNotRecorded(t *testing.T) {
+	c := newCluster(t, 1, 10)
+	c.network.MaxServersPerOwner = 1
+	unreachable := c.newCertifiedServer("a")
+	request := unreachable.newRenew()
+	request.Address = netip.AddrPortFrom(request.Address.Addr(), request.Address.Port()+1)
+	if _, err := callLeader[*wire.Grant](unreachable, request); err == nil {
+		t.Fatal("a server with a wrong address has joined")
+	}
+	c.world.Run(c.network.MembershipLease)
+	assertNoError(t, c.newCertifiedServer("a").renew())
+}
+
+func TestServersThatJoinInTheFirstEpochHaveOneAddressFamily(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	c.network.MixedAddressFamilies, c.network.HostNames = false, map[identity.PeerID]config.HostName{}
+	for _, coordinator := range c.network.Coordinators {
+		c.network.HostNames[coordinator.ID] = config.HostName{Name: "coordinator.test"}
+	}
+	for _, s := range []*testServer{c.newServer(), c.newCertifiedServer("a")} {
+		membership.CallCoordinator(s.client, s.newRenew(), c.network.RenewInterval, func(*wire.Grant, error) {})
+	}
+	c.waitUntil(c.network.MembershipLease, "a member", func() bool { return c.getBase().GetMemberCount() > 0 })
+	c.assertCounts(1, 1, 0)
 }

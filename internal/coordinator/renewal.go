@@ -108,7 +108,8 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 	}
 	key := serverKey{request.Disk.Keyspace, id}
 	server := l.findServer(key)
-	if failure := cmp.Or(l.checkAddressFamily(getListedEndpoint(id, request)), l.admitServer(id, request), l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
+	certificate, admissionFailure := l.admitServer(id, request)
+	if failure := cmp.Or(l.checkAddressFamily(getListedEndpoint(id, request)), admissionFailure, l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
 		reply(failure)
 		return
 	}
@@ -134,6 +135,9 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 			return
 		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
+	}
+	if certificate != nil { // only now, since no listing would show the certificate of a server that fails to join
+		l.pendingCertificates[id] = *certificate
 	}
 	// A backup of a new disk needs no committed jump: without a view it is a new incarnation, and with one it is verified.
 	if committed := server.GetCounter(request.Disk.Incarnation); pending == nil && committed > 0 && request.Disk.Counter >= committed+wire.MinCounterJump {

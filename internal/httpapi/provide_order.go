@@ -130,6 +130,11 @@ func (o *provideOrder) wrapWithdrawal(withdraw func(context.Context, [][]byte) (
 	}
 }
 
+// isOverridden reports whether a withdrawal of multihash has followed a call with timestamp. It needs the mutex.
+func (o *provideOrder) isOverridden(timestamp int64, multihash []byte) bool {
+	return timestamp <= o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)]
+}
+
 // admit runs setAddresses unless it has succeeded for timestamp or a later one. An older
 // call is admitted without it, because a signer's concurrent calls arrive in any order.
 // Every admitted call runs startProvide, with the multihashes that were not withdrawn
@@ -145,9 +150,7 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 	if o.withdrawals != nil && timestamp-o.withdrawalTimestamp > maxSpread {
 		o.closedTimestamp, o.withdrawals = o.withdrawalTimestamp, nil
 	}
-	remaining := slices.DeleteFunc(slices.Clone(multihashes), func(multihash []byte) bool {
-		return timestamp <= o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)]
-	})
+	remaining := slices.DeleteFunc(slices.Clone(multihashes), func(multihash []byte) bool { return o.isOverridden(timestamp, multihash) })
 	if timestamp <= o.closedTimestamp || len(remaining) == 0 && len(multihashes) > 0 {
 		return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the latest crash or the withdrawal of these keys; sign the call again", timestamp)
 	}

@@ -198,3 +198,18 @@ func TestReplayedProvideCallDoesNotUndoAWithdrawalOfTheConnector(t *testing.T) {
 		t.Errorf("the call got %d, the withdrawal %v, and the replay %d, expected 403", firstStatus, err, status)
 	}
 }
+
+func TestReplayedProvideCallDoesNotRestoreTheAddressRecord(t *testing.T) {
+	peer, call := &storingPeer{}, newProvideCallWithPort(time.Minute, 1)
+	server := NewPeerServer(peer, peer.newConfig(config.RoleClient))
+	putProvideCall(server.Handler, call)
+	firstCount := peer.multihashCount
+	_, err := server.WithdrawProvided(t.Context(), [][]byte{peer.Endpoint().ID.Multihash()})
+	server.api.addressRecordVersion.Store(0) // the mock counts no address withdrawals
+	putProvideCall(server.Handler, call)
+	replayCount := peer.multihashCount - firstCount
+	putProvideCall(server.Handler, newProvideCallWithPort(0, 1))
+	if laterCount := peer.multihashCount - firstCount - replayCount; err != nil || replayCount != firstCount-1 || laterCount != firstCount {
+		t.Errorf("the call, its replay and a later one announced %d, %d and %d ids (%v), expected only the replay to omit one", firstCount, replayCount, laterCount, err)
+	}
+}

@@ -89,9 +89,14 @@ func (a *api) acceptProvideCall(w http.ResponseWriter, r *http.Request) (any, er
 	setAddresses := func() error { return a.peer.ReportProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
 	var waitForResults func() ([]announce.Result, error)
 	recordVersion := a.peer.GetAddressWithdrawalCount() + 1
+	isAddressRecordWithdrawn := false
 	startProvide := func(multihashes [][]byte) (err error) {
+		isAddressRecordWithdrawn = a.provideOrder.isOverridden(payload.Timestamp, self.Multihash())
+		if isAddressRecordWithdrawn && len(multihashes) == 0 {
+			return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the withdrawal of the address record; sign the call again", payload.Timestamp)
+		}
 		// The record for the peer id itself is what GET /routing/v1/peers finds.
-		if a.addressRecordVersion.Load() != recordVersion || len(multihashes) == 0 {
+		if !isAddressRecordWithdrawn && (a.addressRecordVersion.Load() != recordVersion || len(multihashes) == 0) {
 			multihashes = append(multihashes, self.Multihash())
 		}
 		waitForResults, err = a.peer.StartProvide(r.Context(), multihashes)
@@ -117,7 +122,7 @@ func (a *api) acceptProvideCall(w http.ResponseWriter, r *http.Request) (any, er
 			result.AdvisoryTTL = 0
 		}
 	}
-	if result.UnconfirmedCount == 0 {
+	if result.UnconfirmedCount == 0 && !isAddressRecordWithdrawn {
 		a.addressRecordVersion.Store(recordVersion)
 	}
 	return provideCallResponse{[]provideCallResult{result}}, nil
