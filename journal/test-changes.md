@@ -945,3 +945,9 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 ## Certificates after a revocation
 
 `TestRevocationExpelsServersUntilTheyHaveALaterCertificate` and `TestRunningServerIsRevokedAndCertifiedAgain` wait for `clock_tolerance` before they issue the later certificate ([bug 396](bug-396-fast-clock-escapes-revocation.md)). Not reviewed.
+
+## Default addresses and unknown parameters
+
+`TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. Not reviewed.
+
+The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. Not reviewed.
