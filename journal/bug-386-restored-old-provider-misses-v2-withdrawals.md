@@ -1,6 +1,6 @@
 # Bug 386: a restored old provider in serve-both missed withdrawals that only v2 had
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that read the code, and confirmed in the simulator.
 
@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** One renewal of v2 after such a restore.
 
-**What remains.** Both keyspaces are written at once, so v1 has those records until the adopted withdrawal arrives. A restore that is not detected adopts them only if the cursor of v2 passes them before v1 is filled. That case has no test.
+**What remains.** Both keyspaces are written at once, so v1 has those records until the adopted withdrawal arrives. A restore that is not detected adopts them only if the cursor of v2 passes them before v1 is filled. `TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has` shows that, and is expected to fail. One pass over v2 at every start during that fill should fix it, and was not built.

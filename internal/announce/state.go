@@ -107,7 +107,9 @@ func (s *savedState) limitRows() {
 type edit struct {
 	*signer
 	// now is Provider.getNow, and localTime the local clock.
-	now, localTime   time.Time
+	now, localTime time.Time
+	// networkTime is the median of the servers' clocks, however few have answered.
+	networkTime      time.Time
 	uptime           time.Duration
 	state            savedState
 	latestPageExpiry int64
@@ -139,6 +141,7 @@ func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(re
 	return func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
+		e.networkTime, _ = p.Router.GetNetworkTime()
 		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), rows: p.backlog.NewSnapshot()}
 		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
 		if p.timing.priorExpiry > e.now.UnixMilli() {

@@ -128,8 +128,10 @@ func (g *withdrawalPage) markConfirmed(version keyspace.Version, delivered seria
 
 // signWithdrawals covers serials until after the expiry of any lease that servers have accepted, even from a lost run.
 func (e *edit) signWithdrawals(serials []record.SerialRange) (withdrawals []*record.Lease) {
+	// Until enough servers have answered, now may be a slow local clock. Servers would refuse a highestExpiry from a fast one.
+	expiry := max(getExpiry(e.network, e.now), min(e.highestExpiry, getExpiry(e.network, e.networkTime))) + 1
 	for _, list := range record.SplitSerials(serials) {
-		withdrawals = append(withdrawals, e.sign(&record.Lease{Expiry: max(getExpiry(e.network, e.now)+1, e.network.RetainedExpiry), Serials: list, IsWithdrawal: true}))
+		withdrawals = append(withdrawals, e.sign(&record.Lease{Expiry: max(expiry, e.network.RetainedExpiry), Serials: list, IsWithdrawal: true}))
 	}
 	return withdrawals
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -61,14 +62,14 @@ func TestRequestInABackupDoesNotUndoALaterWithdrawal(t *testing.T) {
 	n.ExpectFound(contents[2:], provider)
 }
 
-func TestRestoredOldProviderAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
-	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+// restoreOldProviderAfterStepsBack withdraws half of some ids in new-only, and restores their catalog in serve-both.
+func restoreOldProviderAfterStepsBack(n *simtest.Network, copyDisk func(*simulation.Disk) simulation.Disk) (withdrawn, kept [][]byte) {
 	n.WaitForNewOnly()
 	n.Run(2 * n.Config.MembershipLease)
 	provider := n.OldClient
 	contents := n.Store(provider, 6)
 	n.Run(3 * n.Config.ProbeInterval)
-	backup := provider.Disk.CopyFiles()
+	backup := copyDisk(&provider.Disk)
 	withdrawAndWait(n, provider, contents[:3])
 	provider.Crash()
 	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
@@ -80,7 +81,25 @@ func TestRestoredOldProviderAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
 	n.Run(2 * n.Config.MembershipLease)
 	provider.Disk = backup
 	provider.Start()
+	return contents[:3], contents[3:]
+}
+
+func TestRestoredOldProviderAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	withdrawn, kept := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).CopyFiles)
 	n.Run(time.Minute)
-	expectNoLiveCopy(n, contents[:3])
-	n.ExpectFound(contents[3:], provider)
+	expectNoLiveCopy(n, withdrawn)
+	n.ExpectFound(kept, n.OldClient)
+}
+
+func TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(10*time.Minute, 270*time.Second))
+	withdrawn, _ := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).Clone)
+	n.Run(2 * n.Config.ReannounceInterval)
+	liveCount := countLiveCopies(n, withdrawn)
+	knownbug.ExpectFailure(t, 386, func(t testing.TB) {
+		if liveCount > 0 {
+			t.Errorf("the withdrawn ids have %d live copies, expected 0", liveCount)
+		}
+	})
 }
