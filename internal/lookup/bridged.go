@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
@@ -41,9 +42,12 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 	l := f.newLookup(request.Read.Multihash, Options{Timeout: timeout, Limit: pageCount * record.MaxPageSize}, func() *policy.Policy { return fixed })
 	l.priority, l.isBridged, l.budget, l.walkBudget = priority, true, flow.Budget{Burst: 1}, flow.Budget{Burst: 1}
 	l.done = func(result Result, records []record.Record) {
+		isComplete := result.Outcome != Unavailable && !l.isPartial()
 		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
 			records = append(records, expired) // see proof.Freshness.IsCurrent
 		}
+		records = l.appendRecentlyExpired(records)
+		isComplete = isComplete && (result.Outcome == NotFound || len(records) < l.options.Limit)
 		pages, hasAll := newPages(l.collector.appendNewest(records, l.options.Limit))
 		// The reader may have a claim from another keyspace, whose holders have missed its withdrawal.
 		for index, withdrawals := range slices.Collect(slices.Chunk(l.collector.withdrawals, record.MaxPageWithdrawalCount)) {
@@ -51,7 +55,7 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 				pages[index].Withdrawals = withdrawals
 			}
 		}
-		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: result.Outcome != Unavailable && hasAll && !l.isPartial()}
+		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: isComplete && hasAll}
 		if direct := l.searches[version]; result.Outcome == Unavailable && direct != nil {
 			bridged.Reason = direct.describe()
 		}
@@ -61,6 +65,29 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 		done(bridged)
 	}
 	l.start()
+}
+
+// appendRecentlyExpired appends to records, up to the limit, the other providers that
+// a reader may still take as live, since its clock can be 2ε behind this one.
+func (l *lookup) appendRecentlyExpired(records []record.Record) []record.Record {
+	if l.collector.lastExpired.Lease == nil || !l.isClockTrusted() {
+		return records
+	}
+	earlier, readerTime := newCollector(l.collector.network, l.multihash, l.collector.signatures), l.Router.Now().Add(-2*l.Router.Network.ClockTolerance)
+	earlier.withdrawals = l.collector.withdrawals
+	for _, page := range l.collector.pages {
+		earlier.addClaims(page, readerTime, l.options.Limit)
+	}
+	isListed := map[identity.PeerID]bool{}
+	for i := range records {
+		isListed[records[i].Lease.Provider] = true
+	}
+	for _, r := range earlier.records {
+		if !isListed[r.Lease.Provider] && len(records) < l.options.Limit {
+			records = append(records, r)
+		}
+	}
+	return records
 }
 
 // newPages returns at least one page, and whether the pages have all records.
