@@ -32,6 +32,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Back-pressure on writes](write-back-pressure.md)
 - [Write flow control on real machines](write-flow-on-machines.md)
 - [Verifying claims on holders](batch-verification.md)
+- [Where a withdrawal goes, and when it ends](ending-withdrawals.md)
 
 ## Storage and repair
 
@@ -54,6 +55,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Late copies and retained records](late-copies.md)
 - [Copies under bulk writes](copies-under-bulk-writes.md)
 - [The bytes of a restart and a short split](restart-bytes.md)
+- [Bounds for withdrawn entries](withdrawn-entries.md)
 
 ## Membership and coordinators
 
@@ -70,6 +72,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Rebuilding the coordinators](rebuild.md)
 - [Changing a running network](live-configuration.md)
 - [Operators' roles in revisions](operator-roles.md)
+- [Records that only lost servers have](thin-records.md)
 
 ## Migration
 
@@ -79,6 +82,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Stopping and resuming v1 writes](v1-writes.md)
 - [Policy timestamps](policy-timestamps.md)
 - [The sample before v2's mark](completeness-sample.md), and [the passes that replace it](proven-completeness.md)
+- [What the census retains](census-retention.md)
 
 ## Transport and overload
 
@@ -105,6 +109,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Finding and warning the old peers](blockers.md)
 - [Served requests, and alerts under churn](monitoring.md)
 - [Starting from a volume](containers.md)
+- [Caches and loops in front of a gateway](gateway-caching-and-loops.md)
 
 ## The lab and its checks
 

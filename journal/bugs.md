@@ -1,19 +1,19 @@
 # Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its tests. All finders were models. The [known issues](../docs/known-issues.md) list what is still open.
+Each entry says who found the bug, how it showed, its cause, its fix and its tests. All finders were models. The [known issues](../README.md#known-issues) list what is still open.
 
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | fixed |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | partly fixed |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; every variant for the rest causes a worse bug |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed; the rest shown impossible |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
-| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | fixed for counted clients; the rest impossible, or tried and failed |
+| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | fixed for clients that the census has counted; the rest impossible, or tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | fixed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | partly fixed |
-| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
+| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | partly fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | fixed for withdrawals; open for a provider that stays offline |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | fixed for files; shown impossible for snapshots |
@@ -21,8 +21,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
 | [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed; the rest shown impossible |
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
-| [18](bug-18-open-membership.md) | anyone can join and lie | fixed by admission; the rest shown impossible |
-| [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
+| [18](bug-18-open-membership.md) | anyone can join and lie | fixed by [admission](admission.md); the rest shown impossible |
+| [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | partly fixed |
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | fixed for large networks; the rest shown impossible |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed; the rest shown impossible |
 | [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
@@ -48,7 +48,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [42](bug-42-announces-use-renewal-reserve.md) | announces used up the lease quota's reserve for renewals | fixed |
 | [43](bug-43-throttled-conversions.md) | a rate limit kept an old provider out of v2 | fixed |
 | [44](bug-44-conversions-of-another-identity.md) | saved conversions failed under a new peer id | fixed |
-| [45](bug-45-catalog-salvage.md) | deleting `WATERMARK` kept nothing of a catalog with one bad block | fixed |
+| [45](bug-45-catalog-salvage.md) | deleting `WATERMARK` kept nothing of a catalog with one bad block | partly fixed |
 | [46](bug-46-waiver-without-copy.md) | a waiver hid records that listed servers held | fixed |
 | [47](bug-47-slow-clock.md) | expired leases were confirmed | fixed |
 | [48](bug-48-sample-dropped-live-misses.md) | the sample dropped live misses | fixed |
@@ -83,7 +83,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [77](bug-77-overlapping-leaves.md) | one call of `prepare-downgrade` undid another, or a stop | fixed |
 | [78](bug-78-long-lease-blocks-copies.md) | one lease of an earlier lifetime blocked every copy | fixed |
 | [79](bug-79-copy-on-slow-link.md) | a catch-up over 2 Mbit/s never stored a page | fixed |
-| [80](bug-80-full-server-with-gap.md) | a full server with a gap never freed space | fixed |
+| [80](bug-80-full-server-with-gap.md) | a full server with a gap never freed space | partly fixed |
 | [81](bug-81-full-servers-lose-authority.md) | full servers never regained authority after a removal | fixed |
 | [82](bug-82-writer-quota-blocks-copies.md) | `max_entries_per_writer` blocked a catch-up | fixed |
 | [83](bug-83-irreversible-parameters.md) | `network set` accepted values that could never be undone | fixed |
@@ -164,7 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
 | [159](bug-159-distant-original.md) | a copy took the listing of a distant server | fixed |
 | [160](bug-160-membership-state-format.md) | a field was added to a stored format without a new version | fixed |
-| [161](bug-161-pages-from-every-replica.md) | a reader on a slow link never got most providers of a long list | fixed |
+| [161](bug-161-pages-from-every-replica.md) | a reader on a slow link never got most providers of a long list | partly fixed |
 | [162](bug-162-requests-after-their-deadline.md) | a resumed provider sent expired requests, with multihashes, in new-only | fixed |
 | [163](bug-163-former-machine-of-a-single-coordinator.md) | the former machine of a single coordinator led a second history | fixed |
 | [164](bug-164-stale-copy-of-one-of-two.md) | an outdated copy of one of two coordinators ended all elections | fixed |
@@ -262,7 +262,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [256](bug-256-refused-command-stays-valid.md) | a refused command could be replayed later | fixed |
 | [257](bug-257-lapsed-change-reported-as-committed.md) | a lapsed change was reported as committed | fixed |
 | [258](bug-258-region-splits-end-a-hold.md) | splits of a region ended the hold of a listing quorum | fixed |
-| [259](bug-259-repair-renews-another-region.md) | repair renewed the records of suspects whose hold had ended | fixed |
+| [259](bug-259-repair-renews-another-region.md) | repair renewed the records of suspects whose hold had ended | partly fixed |
 | [260](bug-260-sibling-suspects-are-never-cleared.md) | suspects of sibling regions counted as one listing quorum | fixed |
 | [261](bug-261-status-omits-catalog-errors.md) | the provider's status named no cause for a full or stalled catalog | fixed |
 | [262](bug-262-wiped-holder-in-another-region.md) | a wiped holder did not count after its region had split | fixed |
@@ -287,13 +287,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | fixed |
 | [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
 | [283](bug-283-replaced-disk-is-judged-late.md) | a disk that was replaced after two expiries caused no hold | fixed |
-| [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
+| [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | partly fixed |
 | [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
 | [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |
 | [287](bug-287-proxy-looks-local.md) | a proxy on the peer's host gave every caller admin access | fixed |
 | [288](bug-288-wrong-base-url.md) | a wrong base URL looked like no providers | fixed |
 | [289](bug-289-connections-exhaust-descriptors.md) | idle connections used up the descriptors of the store | fixed |
-| [290](bug-290-cut-off-pipe-withdraws.md) | a list that was cut off in a pipe withdrew live ids | fixed |
+| [290](bug-290-cut-off-pipe-withdraws.md) | a list that was cut off in a pipe withdrew live ids | partly fixed |
 | [291](bug-291-no-content-address.md) | `provide` did not say that its records lack a content address | fixed |
 | [292](bug-292-kubo-configurations.md) | the manual's Kubo configuration published no IPNS record, and a DHT router stopped its announces | fixed |
 | [293](bug-293-silent-provide-refusals.md) | refused provide calls left no trace | fixed |
@@ -307,7 +307,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [301](bug-301-connector-withdraws-returned-blocks.md) | the connector withdrew blocks that Kubo had again | fixed |
 | [302](bug-302-status-shows-an-unenforced-policy.md) | the status names v1 as required before providers write it | fixed |
 | [303](bug-303-saturated-waves-got-worse.md) | upgrade waves on saturated cores fail worse than at `9970e67` | fixed |
-| [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | fixed |
+| [304](bug-304-no-leader-on-slow-disks.md) | coordinators on slow disks had no leader | partly fixed |
 | [305](bug-305-push-without-a-credential.md) | a refused push was not repeated with the credential | fixed |
 | [306](bug-306-history-calls-never-end.md) | servers asked the coordinators about former keys until the horizon | fixed |
 | [307](bug-307-uncompared-records-were-confirmed.md) | a renewal confirmed records that no server had | fixed |
@@ -326,3 +326,106 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [320](bug-320-false-lease-confirms-a-refusal.md) | a false lease confirms a refusal after a step back | fixed |
 | [321](bug-321-unanswered-query-postpones-withdrawals.md) | one unanswered query postponed withdrawals | fixed |
 | [322](bug-322-short-lists-are-refused.md) | a list with a short timeout is refused in part during a coordinator outage | open |
+| [323](bug-323-restored-catalog-drops-accepted-id.md) | a restored catalog dropped an id that it had accepted | fixed |
+| [324](bug-324-row-taken-for-a-comment.md) | a CSV row that starts with "#" was skipped silently | fixed |
+| [325](bug-325-joined-lines.md) | a list without its line ends counted as its first CID | fixed |
+| [326](bug-326-pipe-guard-counts-wrong-ids.md) | the guard of a replacement from a pipe counted the wrong ids | fixed |
+| [327](bug-327-ignored-query-parameters.md) | an unknown query parameter changed what was withdrawn | fixed |
+| [328](bug-328-withdrawals-block-renewals.md) | scattered withdrawals made a provider's other records lapse | fixed |
+| [329](bug-329-connector-withdraws-topics.md) | the connector withdrew the records of pubsub topics | fixed |
+| [330](bug-330-restore-loses-the-addresses.md) | a provider that was restored on a new disk announced a loopback address | fixed |
+| [331](bug-331-withdrawal-misses-earlier-claims.md) | a withdrawal left the earlier claims of its id | fixed |
+| [332](bug-332-withdrawal-skips-v2.md) | a withdrawal skipped v2 after a step back or a downgrade | fixed |
+| [333](bug-333-withdrawal-skips-v1-after-restart.md) | a provider that stopped after an announce forgot its v1 copies | fixed |
+| [334](bug-334-failed-walk-confirms-withdrawal.md) | a withdrawal that reached no server counted as confirmed | fixed |
+| [335](bug-335-pages-omit-withdrawals.md) | a complete result had a record whose withdrawal no page showed | fixed |
+| [336](bug-336-later-claims-block-withdrawals.md) | ids that were provided again kept their withdrawal pending | fixed |
+| [337](bug-337-withdrawal-waits-behind-bulk.md) | one withdrawal waited minutes behind a bulk one | fixed |
+| [338](bug-338-repair-stops-at-a-full-store.md) | repair brought no withdrawal to a full server | fixed |
+| [339](bug-339-group-misses-queued-ids.md) | withdrawing or replacing a group missed its queued ids | fixed |
+| [340](bug-340-restore-after-a-changed-lifetime.md) | a restore provided withdrawn ids after a change of record_lifetime | fixed |
+| [341](bug-341-full-subnet-hides-old-clients.md) | the later clients of a large subnet were not counted | fixed |
+| [342](bug-342-raised-retention-forgets-clients.md) | a changed retention forgot old clients early | fixed |
+| [343](bug-343-nat-rebinding-fails-relayed-calls.md) | a relayed call failed after a NAT rebinding | fixed |
+| [344](bug-344-departed-peers-open-a-gate.md) | peers that had left counted for a step | fixed |
+| [345](bug-345-caches-renew-each-other.md) | two cached gateways kept a withdrawn record for ever | fixed |
+| [346](bug-346-caches-serve-expired-records.md) | expired records were served, and healthy streams aborted | fixed |
+| [347](bug-347-cut-listing-looks-complete.md) | a cut listing and a partial lookup looked complete | fixed |
+| [348](bug-348-upstream-hides-records.md) | upstream routers hid signed and newer records | fixed |
+| [349](bug-349-connector-addresses-and-missing-blocks.md) | the connector kept a dead address, and stopped at a missing block | fixed |
+| [350](bug-350-status-requires-a-dropped-keyspace.md) | the status required a keyspace that providers had dropped | fixed |
+| [351](bug-351-shared-prekey-repeats-nonces.md) | a copied prekey made a client repeat a key and nonce | fixed |
+| [352](bug-352-withdrawn-entries-stall-reads.md) | the withdrawn entries of one key stalled all reads | fixed |
+| [353](bug-353-full-filter-spreads.md) | one full key filter spread to its whole region | fixed |
+| [354](bug-354-refused-ids-keep-withdrawal-pending.md) | the withdrawal of refused ids never ended | fixed |
+| [355](bug-355-withdrawal-waits-for-departed-v2.md) | withdrawals stayed pending for good after v2's last server had left | fixed |
+| [356](bug-356-fragmented-renewal-stalls-writes.md) | a fragmented renewal stalled all writes | fixed |
+| [357](bug-357-abandoned-withdrawals-stay-queued.md) | withdrawals whose callers had left stayed queued without a bound | fixed |
+| [358](bug-358-concurrent-lists-send-each-others-ids.md) | concurrent lists each send the ids of all others | open |
+| [359](bug-359-withdrawn-keys-truncate-replies.md) | a bulk withdrawal slowed every lookup | fixed |
+| [360](bug-360-lowered-lifetime-disables-filters.md) | joiners had no filter coverage after a lowered lifetime | fixed |
+| [361](bug-361-small-past-disables-filters.md) | a network that had been small had no filter coverage | fixed |
+| [362](bug-362-unreadable-block.md) | one unreadable block kept a server out for good | fixed |
+| [363](bug-363-expiry-fills-disk.md) | the expiry of records filled a disk | fixed |
+| [364](bug-364-damaged-store-fills-disk.md) | a damaged store's files filled the disk | fixed |
+| [365](bug-365-postponed-merges-stall-writes.md) | postponed merges ended in a write stall | fixed |
+| [366](bug-366-rebuild-forgets-admissions.md) | a rebuild without a disk refused every server | fixed |
+| [367](bug-367-return-step-cannot-work.md) | the changelog's return to an earlier release could not work | fixed |
+| [368](bug-368-tainted-node-blocks-pods.md) | half of the manifest's servers stayed Pending beside a tainted node | fixed |
+| [369](bug-369-loops-multiply-requests.md) | loops of routers multiplied requests | fixed |
+| [370](bug-370-lost-connection-is-reused.md) | a lost connection to a router was used without end | fixed |
+| [371](bug-371-lists-stall.md) | long lists stalled behind nginx, and for callers that send before they read | fixed |
+| [372](bug-372-waiver-leaves-holds.md) | after a site loss, the command that the status named changed nothing | fixed |
+| [373](bug-373-operator-calls-use-no-relay.md) | an operator's calls used no relay | fixed |
+| [374](bug-374-backup-and-restore-faults.md) | six faults of backup and restore | fixed |
+| [375](bug-375-group-counts-and-padded-car.md) | wrong counts of groups, and a refused CAR file | fixed |
+| [376](bug-376-documents-contradict-each-other.md) | the documents contradicted each other | fixed |
+| [377](bug-377-catch-up-does-not-end.md) | catch-up does not end at full size | open |
+| [378](bug-378-failure-at-peak-traffic.md) | a failure at peak traffic halves the answers | open |
+| [379](bug-379-no-recovery-from-a-power-loss.md) | absence does not recover after all servers lose power | open |
+| [380](bug-380-many-small-providers.md) | bulk announces of many small providers are slow | open |
+| [381](bug-381-cliff-at-the-capacity.md) | a small loss of CPU time costs half of the answers at the capacity | open |
+| [382](bug-382-outdated-routes-cost-leases.md) | a series of broken links cost leases | fixed |
+| [383](bug-383-newcomer-stands-for-a-missing-client.md) | a client that appears stands for a missing one of its version | open |
+| [384](bug-384-leader-clock-sets-retained-expiry.md) | the leader's clock alone set the retained expiry | fixed |
+| [385](bug-385-withdrawal-without-entry-is-not-copied.md) | a withdrawal without its entry is not copied to new replicas | open |
+| [386](bug-386-restored-old-provider-misses-v2-withdrawals.md) | a restored old provider in serve-both missed withdrawals that only v2 had | partly fixed |
+| [387](bug-387-unadmitted-bridges.md) | old peers trusted bridges that were never admitted | fixed |
+| [388](bug-388-restored-provider-skips-v1-withdrawal.md) | a restored provider did not withdraw its records in v1 | fixed |
+| [389](bug-389-certificates-of-unlisted-servers.md) | certificates of servers that never joined were recorded | fixed |
+| [390](bug-390-unsynced-data-directory.md) | a new data directory was never synced | fixed |
+| [391](bug-391-specific-listen-splits-ip-versions.md) | a peer that listened on one address could not call the other IP version | fixed |
+| [392](bug-392-founding-admits-both-families.md) | a new network admitted servers of both IP versions | fixed |
+| [393](bug-393-slow-callback-gets-expired-records.md) | a slow caller of the Go API got expired records | fixed |
+| [394](bug-394-default-address-stays-ipv4.md) | a default provider address stayed at a lost IPv4 address | fixed |
+| [395](bug-395-replay-restores-address-record.md) | a replayed provide call restored a withdrawn address record | fixed |
+| [396](bug-396-fast-clock-escapes-revocation.md) | a certificate from a fast clock survived its revocation | fixed |
+| [397](bug-397-fast-clock-ends-a-pass.md) | one server with a fast clock ended a blocked conversion pass | fixed |
+| [398](bug-398-requests-outwait-a-pending-index.md) | requests waited for a pending index beyond their timeout | fixed |
+| [399](bug-399-corrupt-rows-log-their-keys.md) | the error of a corrupt row had its key | fixed |
+| [400](bug-400-bridge-clock-omits-a-provider.md) | a bridge's clock removed a provider from a complete result | fixed |
+| [401](bug-401-slow-clock-shortens-withdrawal.md) | a slow clock gave a withdrawal an earlier expiry than its lease | fixed |
+| [402](bug-402-undetected-copies.md) | some restored copies pass as the original store | open |
+| [403](bug-403-unsynced-watermark.md) | a store that loses power and the end of its log opens an earlier state | open |
+| [404](bug-404-failed-renewals-lapse.md) | a running provider's records lapse while renewals fail | open |
+| [405](bug-405-v1-stops-before-v2-is-complete.md) | v1 writes can stop before v2 has every record | open |
+| [406](bug-406-options-that-give-up-records.md) | `skip_v1_reads` and waivers give up records | open |
+| [407](bug-407-v1-content-is-not-hidden.md) | content that was ever written to v1 is not hidden | open |
+| [408](bug-408-claim-does-not-sign-its-position.md) | a planted claim hides the loss of a v2 record from its provider | open |
+| [409](bug-409-invented-deadline.md) | an invented deadline creates a record without a filter entry | open |
+| [410](bug-410-intent-flood.md) | a flood of intents disables key filters | open |
+| [411](bug-411-first-packet-reads.md) | reads in the first packet can be delayed, opened later and linked | open |
+| [412](bug-412-three-faulty-servers.md) | three faulty servers can end a lookup or block an election | open |
+| [413](bug-413-moved-catalog-reveals-multihashes.md) | a catalog that moves to a new network reveals its multihashes | open |
+| [414](bug-414-rebuild-blocks-absence.md) | absence needs an operator after a rebuild or the replacement of all v2 servers | open |
+| [415](bug-415-ungranted-pull-is-not-logged.md) | a pull from a source without a grant ends no other server's wait | open |
+| [416](bug-416-steps-wait-without-limit.md) | a phase step can wait without limit | open |
+| [417](bug-417-coordinators-lapse-leases-under-load.md) | coordinators lapse leases at three times the production load | open |
+| [418](bug-418-slow-machines-at-scale.md) | slow machines make the main job miss its targets | open |
+| [419](bug-419-overload-by-occasional-clients.md) | an overload by occasional clients costs more than its excess | open |
+| [420](bug-420-seeds-miss-the-definite-rate.md) | random fault schedules miss the target for definite answers | open |
+| [421](bug-421-coordinator-snapshot-blocks.md) | loading a production snapshot blocks a coordinator | open |
+| [422](bug-422-slower-reads-and-small-providers.md) | prefix reads after a bulk announce and small providers became slower | open |
+| [423](bug-423-lab-passes-unjudged-runs.md) | the lab prints PASS for runs that it has not fully judged | open |
+| [424](bug-424-lab-crashes-skip-verification.md) | crashes in the lab no longer exercise verification | open |
+| [425](bug-425-weak-tests.md) | some tests are weaker than they look | open |

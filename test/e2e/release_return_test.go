@@ -25,7 +25,7 @@ func buildEarlierRelease(t *testing.T) driver.Binaries {
 	return driver.Binaries(binaries)
 }
 
-// This follows steps 1 and 9 of the upgrade in CHANGELOG.md.
+// This follows steps 1 and 9 of the fourth release's upgrade in CHANGELOG.md.
 func TestNetworkReturnsToTheEarlierReleaseFromItsCopies(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds an earlier release")
