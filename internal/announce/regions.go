@@ -41,7 +41,7 @@ func (v regionVisitor) start(items []store.Provided, done func(error)) {
 		}, func() { v.visitSorted(items, positions, flow.NewPipeline(v.concurrency), func() { done(nil) }) })
 	}
 	if c := p.getConverter(v.version); c != nil {
-		c.convert(items, DefaultTimeout, sortItems)
+		c.convert(items, p.getRetryTimeout(), sortItems)
 	} else {
 		sortItems(nil)
 	}

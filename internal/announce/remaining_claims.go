@@ -32,12 +32,21 @@ func (p *Provider) findFirstOvertakenSerial() (serial uint64) {
 
 // newSearch asks for the claims under the keys of items, apart from those that are later than all their withdrawals.
 func (g *withdrawalPage) newSearch(items []store.Provided) *writer.ClaimSearch {
-	search := &writer.ClaimSearch{IsSearched: make([]bool, len(items)), Skipped: record.SerialRange{Last: g.provider.lastSerial}}
+	search := &writer.ClaimSearch{IsSearched: make([]bool, len(items)), Skipped: record.SerialRange{Last: g.provider.lastSerial}, OnClaim: g.addRemainingClaim}
 	for i, item := range items {
 		nextSerial := g.sent[item.Serial].NextSerial
 		search.IsSearched[i], search.Skipped.First = nextSerial != 0, max(search.Skipped.First, nextSerial)
 	}
 	return search
+}
+
+// addRemainingClaim takes a claim that a holder has named. Its withdrawal does not
+// wait for the end of the page, since each region without a quorum is retried until its timeout.
+func (g *withdrawalPage) addRemainingClaim(named wire.RemainingClaim) {
+	if g.sent[named.WithdrawnSerial].Serial != 0 {
+		g.remaining[named] = true
+		g.saveTimer.Schedule(minPassInterval)
+	}
 }
 
 // isAuthentic reports whether the provider has signed named for the id of its withdrawal. It blocks.
@@ -46,12 +55,11 @@ func (g *withdrawalPage) isAuthentic(named wire.RemainingClaim) bool {
 	return claim.Verify(g.provider.Router.Network.ID, g.sent[named.WithdrawnSerial].Multihash)
 }
 
-// addRemainingClaims takes a finished search. done learns whether a reply had no room for all claims. A faulty server
+// checkTruncation takes a finished search. done learns whether a reply had no room for all claims. A faulty server
 // can say so of any reply, so that counts only with half a list of authentic ones, and it can cause no endless repeat.
-func (g *withdrawalPage) addRemainingClaims(search *writer.ClaimSearch, done func(isTruncated bool)) {
+func (g *withdrawalPage) checkTruncation(search *writer.ClaimSearch, done func(isTruncated bool)) {
 	const minAuthenticCount = wire.MaxRemainingClaimCount / 2
 	maps.DeleteFunc(search.Claims, func(named wire.RemainingClaim, _ bool) bool { return g.sent[named.WithdrawnSerial].Serial == 0 })
-	maps.Copy(g.remaining, search.Claims)
 	if !search.IsTruncated || len(search.Claims) < minAuthenticCount {
 		done(false)
 		return
@@ -85,7 +93,7 @@ func (g *withdrawalPage) selectEarlierClaims(e *edit, claims []wire.RemainingCla
 
 // saveRemainingClaims adds the withdrawals of the claims so far. A keyspace's confirmations count only after that.
 func (g *withdrawalPage) saveRemainingClaims(done func(error)) {
-	if len(g.remaining) == 0 {
+	if g.saveTimer.Stop(); len(g.remaining) == 0 {
 		done(nil)
 		return
 	}

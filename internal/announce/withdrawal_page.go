@@ -34,10 +34,12 @@ type withdrawalPage struct {
 	unusable keyspace.Versions
 	// remaining has the unverified claims that holders have named, and that are not saved yet.
 	remaining map[wire.RemainingClaim]bool
+	saveTimer *host.Timer
 }
 
 func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdrawalPage {
 	g := &withdrawalPage{provider: p, pending: slices.Clone(pending), sent: map[uint64]store.PendingWithdrawal{}, remaining: map[wire.RemainingClaim]bool{}}
+	g.saveTimer = host.NewTimer(p.Router, func() { g.saveRemainingClaims(func(error) {}) }) // the page saves them again after an error
 	g.overtakenSerial = p.findFirstOvertakenSerial()
 	for _, withdrawal := range pending {
 		g.sent[withdrawal.Serial] = withdrawal
@@ -152,7 +154,7 @@ func (g *withdrawalPage) sendRegion(version keyspace.Version, items []store.Prov
 		p.prepareWrite(version, b, p.newLeaseOptions(), make([]writer.Placement, len(items)), func(w *writer.Write) {
 			w.IsEnabled, w.Search = isEnabled, g.newSearch(items)
 			w.Start(func() {
-				g.addRemainingClaims(w.Search, func(isTruncated bool) {
+				g.checkTruncation(w.Search, func(isTruncated bool) {
 					if half := len(items) / 2; isTruncated && half > 0 {
 						g.sendRegion(version, items[:half], isEnabled, delivered, func() { g.sendRegion(version, items[half:], isEnabled, delivered, done) })
 						return

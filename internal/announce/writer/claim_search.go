@@ -14,6 +14,8 @@ type ClaimSearch struct {
 	IsSearched []bool
 	// Skipped is as in wire.ClaimSearch.
 	Skipped record.SerialRange
+	// OnClaim gets each element of Claims once, when the first reply names it.
+	OnClaim func(wire.RemainingClaim)
 
 	// Claims has those of all replies. They are not verified.
 	Claims map[wire.RemainingClaim]bool
@@ -21,6 +23,13 @@ type ClaimSearch struct {
 	IsTruncated bool
 	// IsPostponed means that a request has lacked its prefixes, which a policy check may yet allow.
 	IsPostponed bool
+}
+
+func (s *ClaimSearch) addClaim(claim wire.RemainingClaim) {
+	if !s.Claims[claim] {
+		s.Claims[claim] = true
+		s.OnClaim(claim)
+	}
 }
 
 // newClaimSearch returns the field of an Extend for the records of cells, or nil.
@@ -56,7 +65,7 @@ func (w *Write) addRemainingClaims(reply *wire.ExtendReply, isPostponed bool) {
 	s.IsTruncated = s.IsTruncated || len(reply.RemainingClaims) == wire.MaxRemainingClaimCount
 	s.IsPostponed = s.IsPostponed || isPostponed
 	for _, claim := range reply.RemainingClaims {
-		s.Claims[claim] = true
+		s.addClaim(claim)
 	}
 	if reply.Found == nil {
 		return
@@ -65,7 +74,7 @@ func (w *Write) addRemainingClaims(reply *wire.ExtendReply, isPostponed bool) {
 	for _, found := range reply.Found.Claims {
 		rank, _ := slices.BinarySearchFunc(w.order, found.Prefix, func(index int, prefix wire.KeyPrefix) int { return cmp.Compare(w.getKeyPrefix(index), prefix) })
 		for ; rank < len(w.order) && w.getKeyPrefix(w.order[rank]) == found.Prefix; rank++ {
-			s.Claims[wire.RemainingClaim{WithdrawnSerial: w.Records[w.order[rank]].Entry.Claim.Serial, Serial: found.Serial, Signature: found.Signature}] = true
+			s.addClaim(wire.RemainingClaim{WithdrawnSerial: w.Records[w.order[rank]].Entry.Claim.Serial, Serial: found.Serial, Signature: found.Signature})
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -136,4 +137,29 @@ func TestWithdrawalHidesAnEarlierClaimThatIsStillBeingSent(t *testing.T) {
 	n.ExpectFound(contents[:1], provider)
 	waitUntilWithdrawn(n, provider)
 	expectNoLiveCopy(n, contents[1:])
+}
+
+func TestEarlierClaimsAreHiddenWhileTheWithdrawalLacksItsQuorum(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
+	provider := n.OldClient
+	contents := n.Store(provider, 2)
+	n.WithdrawAtExpiry(provider, contents)
+	provideAgain(n, provider, contents)
+	reached, silent := n.GetServers()[:2], n.GetServers()[2:]
+	resumeWrites := dropWrites(provider, silent)
+	n.Withdraw(provider, contents)
+	n.Run(5 * time.Second)
+	for _, server := range reached {
+		for _, content := range contents {
+			if slices.ContainsFunc(server.GetRecords(simtest.OldVersion, content), func(r record.Record) bool { return !r.Lease.IsWithdrawal }) {
+				t.Errorf("%s has a live claim 5 s after the withdrawal has reached it, expected none", server.Name)
+			}
+		}
+	}
+	if provider.Peer.GetStatus().Provider.PendingWithdrawalCount == 0 {
+		t.Error("no withdrawal is pending without a quorum")
+	}
+	resumeWrites()
+	waitUntilWithdrawn(n, provider)
+	n.ExpectAbsent(contents, n.OldClient)
 }

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -177,4 +179,21 @@ func TestRestoredProviderWithdrawsInV1WhatItWroteAfterItsBackup(t *testing.T) {
 	provideAgain(n, provider, later)
 	withdrawAndWait(n, provider, later)
 	expectNoLiveCopy(n, later)
+}
+
+func TestUnconvertedWithdrawalEndsWithItsRecords(t *testing.T) {
+	const lifetime = 20 * time.Second
+	n := simtest.NewNetwork(t, 12, 12, simtest.UseLifetime(lifetime, lifetime/3))
+	provider := n.NewClient
+	contents := n.Store(provider, 2)
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isConvert := request.(*wire.Convert)
+		return isConvert
+	})
+	restartAs(provider, simtest.OldVersion)
+	n.Withdraw(provider, contents)
+	isEnded := func() bool { return provider.Peer.GetStatus().Provider.PendingWithdrawalCount == 0 }
+	if n.WaitUntil(lifetime/2, isEnded) || !n.WaitUntil(lifetime/2+7*time.Second, isEnded) {
+		t.Errorf("the status is %+v at %v, expected pending withdrawals for about the lifetime of %v", provider.Peer.GetStatus().Provider, n.Elapsed(), lifetime)
+	}
 }
