@@ -123,6 +123,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [One scenario on many machines](many-machines.md)
 - Failing seeds: [3739](seed-3739.md), [6876](seed-6876.md), [9084](rejoin.md), and [5247](census.md)
 - [Violations and failed calls in the seeded schedules](seed-survey.md)
+- [Seeds that combine withdrawals with other events](withdrawal-seeds.md)
 - [Independent check of the promises](promise-check.md)
 - [Suspected bugs that did not show](leads.md)
 - [Are the changed fault tests as strict as before?](test-changes.md)

@@ -951,3 +951,11 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 `TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. Not reviewed.
 
 The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. Not reviewed.
+
+## Unfinished ids, verification and providers' steps in the lab
+
+| Test | Change |
+|---|---|
+| `TestReportCountsTheBackgroundIDsWithoutAResult` | It required that no rate counts unfinished ids. It now requires that they count as not `STORED`, and that the run fails. Not reviewed. |
+| `TestMachinesRunTheirSharesOfOneScenario`, `machines-smoke.json` | The scenario gains a target and a limit of pacing, and the test requires that both reach the checker. Not reviewed. |
+| Every scenario with crashes of servers | Half of them are power losses ([bug 424](bug-424-lab-crashes-skip-verification.md)). Not reviewed. |

@@ -34,7 +34,7 @@ func newSeedsCommand() *cobra.Command {
 		},
 	}
 	cli.AddJSONFlag(command, &isJSON)
-	command.Flags().Uint64Var(&first, "first", 1, "the first seed")
+	command.Flags().Uint64Var(&first, "first", seeds.FirstStepSeed, "the first seed")
 	command.Flags().IntVar(&count, "count", 100, "the number of consecutive seeds")
 	command.Flags().BoolVar(&isPrinted, "print", false, "print the scenario file of the first seed instead of running it")
 	command.MarkFlagsMutuallyExclusive("print", "count")

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,6 +54,12 @@ func TestMachinesRunTheirSharesOfOneScenario(t *testing.T) {
 	if report.ViolationCount+report.HistoryProblems.Count > 0 || report.Promises[1].CheckCount == 0 || announceCount <= 60 {
 		text, _ := json.Marshal(report)
 		t.Errorf("expected found records, background announces and no defect, got %s", text)
+	}
+	if report.Promises[6].CheckCount == 0 {
+		t.Error("the pacing of the scenario was not judged")
+	}
+	if events, _ := history.MergeFiles(paths...); !slices.ContainsFunc(events, func(e history.Event) bool { return e.Targets != nil && len(e.Targets.Rates) == 1 }) {
+		t.Error("the history lacks the target of the scenario")
 	}
 	if problems := checkHistories(t, paths[0], paths[2]).HistoryProblems.Examples; !strings.Contains(fmt.Sprint(problems), "machine 1 of 3 is missing") {
 		t.Errorf("the problems of a history without machine 1 are %q", problems)

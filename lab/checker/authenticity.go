@@ -11,16 +11,16 @@ func (c *checker) judgeProviders(call lookup, readerTime interval) {
 	if call.Outcome == history.Found && len(call.Providers) == 0 {
 		c.report.addViolation(RuleEmptyFound, "%v", call)
 	}
-	c.report.countChecks(promiseAuthentic, len(call.Providers))
-	for _, returned := range call.Providers {
-		if rule, violated := c.findForgery(call, readerTime, returned); violated {
+	c.report.countChecks(promiseAuthentic, len(call.Providers)+len(call.StreamedOnly))
+	for index, returned := range slices.Concat(call.Providers, call.StreamedOnly) {
+		if rule, violated := c.findForgery(call, readerTime, returned, index >= len(call.Providers)); violated {
 			c.report.addViolation(rule, "%v, with provider %d, expiry %v and addresses %v",
 				call, returned.Provider, returned.Expiry, returned.Addresses)
 		}
 	}
 }
 
-func (c *checker) findForgery(call lookup, readerTime interval, returned history.ProviderRecord) (Rule, bool) {
+func (c *checker) findForgery(call lookup, readerTime interval, returned history.ProviderRecord, isStreamedOnly bool) (Rule, bool) {
 	claimed := c.providers.records[recordKey{returned.Provider, call.Content}]
 	if claimed == nil {
 		return RuleForgedProvider, true
@@ -39,8 +39,10 @@ func (c *checker) findForgery(call lookup, readerTime interval, returned history
 		return RuleUnsignedExpiry, true
 	case deadline < call.span.end && !c.canHaveSigned(claimed.provider, returned.Expiry, deadline):
 		return RuleOutlivedWithdrawal, true
-	case c.mustHideRecord(claimed, call.span):
+	case !isStreamedOnly && c.mustHideRecord(claimed, call):
 		return RuleWithdrawnRecord, true
+	case isStreamedOnly && c.mustHideStreamedRecord(claimed, call.span):
+		return RuleWithdrawnStreamed, true
 	case slices.ContainsFunc(returned.Addresses, isForgedAddress):
 		return RuleForgedAddress, true
 	}

@@ -48,6 +48,7 @@ type checker struct {
 
 	// State of the sweep in judgeEvents.
 	statistics statistics
+	targets    targetState
 	streaks    map[streakKey]failureStreak
 	// missingCopies has, for each tracked record, since when each replica has lacked it.
 	missingCopies map[*keyspaceHolders]map[history.Peer]history.Time
@@ -67,6 +68,8 @@ func Check(events []history.Event, options ...Option) Report {
 		c.judgePhaseChanges()
 		c.judgeV1Writes()
 		c.judgeStreaks()
+		c.judgePacing(events)
+		c.judgeTargets(events)
 		c.summarizeStatistics()
 		c.summarizeTimeline(events)
 		c.summarizeWindows(events)
@@ -101,6 +104,7 @@ func (c *checker) buildIndexes(events []history.Event) {
 	c.report.Windows = listWindows(events)
 	c.samples = buildSampleIndex(events)
 	c.hiding = buildHidingIndex(events)
+	c.targets = newTargetState(events)
 }
 
 // judgeEvents sweeps the history once. It judges each lookup at its scheduled
@@ -137,10 +141,13 @@ func (c *checker) applyEvent(event *history.Event) {
 		c.countAnnounces(write, event.BulkAnnounce.UnconfirmedCount, false)
 	case event.BulkBacklog != nil:
 		c.report.UnfinishedIDCount += event.BulkBacklog.Count
+		c.countAnnounces(newInstant(event.Time), event.BulkBacklog.Count, false)
 	case event.LeaseConfirmed != nil:
 		c.applyLeaseConfirmed(event.Time, event.LeaseConfirmed)
 	case event.Withdrawal != nil:
 		c.applyWithdrawal(event.Time, event.Withdrawal)
+	case event.WithdrawalStatus != nil:
+		c.judgeWithdrawalStatus(event.WithdrawalStatus)
 	case event.PeerStart != nil:
 		c.applyPeerStart(event.Time, event.PeerStart)
 	case event.Holders != nil:
@@ -149,7 +156,5 @@ func (c *checker) applyEvent(event *history.Event) {
 		}
 	case event.PrivacyProbe != nil:
 		c.judgePrivacyProbe(event.Time, event.PrivacyProbe)
-	case event.Traffic != nil:
-		c.judgeTraffic(event.Time, event.Traffic)
 	}
 }

@@ -48,8 +48,9 @@ func (c *checker) applyHolders(at history.Time, sample *history.Holders) {
 	replicaSet := c.peers.findReplicaSet(key, sample.Keyspace, at)
 	required := min(storedThreshold, len(replicaSet))
 	if sampled.storedIn.contains(sample.Keyspace) && sampled.storedExpiry > at {
-		c.trackMissingCopies(sampled.holders[sample.Keyspace], at,
-			slices.DeleteFunc(slices.Clone(replicaSet), func(peer history.Peer) bool { return slices.Contains(sample.Holders, peer) }))
+		missing := slices.DeleteFunc(slices.Clone(replicaSet), func(peer history.Peer) bool { return slices.Contains(sample.Holders, peer) })
+		c.trackMissingCopies(sampled.holders[sample.Keyspace], at, missing)
+		c.targets.addSamples(metricReplicated, at, 1, len(missing) == 0, c.faults.disturbance.overlaps(newInstant(at)))
 	}
 	holders := slices.DeleteFunc(replicaSet, func(peer history.Peer) bool { return !slices.Contains(sample.Holders, peer) })
 	sampled.holders[sample.Keyspace].addSample(at, sample, slices.Concat(holders, c.findStoppingHolders(at, key, sample)))

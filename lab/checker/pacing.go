@@ -2,7 +2,31 @@ package checker
 
 import "github.com/wayfern/wayfern/lab/history"
 
-// judgeTraffic checks promise 7.
+// judgePacing checks promise 7. Each machine of a run sees the traffic to its own servers, so it sums the samples of one bin.
+func (c *checker) judgePacing(events []history.Event) {
+	type binKey struct {
+		provider history.Peer
+		end      history.Time
+	}
+	var keys []binKey
+	sums := map[binKey]*history.Traffic{}
+	for i := range events {
+		traffic := events[i].Traffic
+		if traffic == nil {
+			continue
+		}
+		key := binKey{traffic.Provider, events[i].Time}
+		if sum := sums[key]; sum != nil {
+			sum.Bytes, sum.Requests, sum.Destinations = sum.Bytes+traffic.Bytes, sum.Requests+traffic.Requests, sum.Destinations+traffic.Destinations
+		} else {
+			keys, sums[key] = append(keys, key), new(*traffic)
+		}
+	}
+	for _, key := range keys {
+		c.judgeTraffic(key.end, sums[key])
+	}
+}
+
 func (c *checker) judgeTraffic(at history.Time, traffic *history.Traffic) {
 	if traffic.Bin <= 0 {
 		c.report.addProblem("the traffic sample of provider %d at %v has bin %v", traffic.Provider, at, traffic.Bin)

@@ -109,6 +109,13 @@ func (p *peerIndex) findSession(peer history.Peer, at history.Time) *session {
 	return nil
 }
 
+// hasServerStart reports whether a session of a server that matches isMatch starts during span.
+func (p *peerIndex) hasServerStart(span interval, isMatch func(session) bool) bool {
+	return slices.ContainsFunc(p.servers, func(s server) bool {
+		return slices.ContainsFunc(p.sessions[s.peer], func(run session) bool { return newInstant(run.start).overlaps(span) && isMatch(run) })
+	})
+}
+
 // isServing reports whether peer was running, with software that speaks keyspace.
 func (p *peerIndex) isServing(peer history.Peer, keyspace history.Version, at history.Time) bool {
 	running := p.findSession(peer, at)

@@ -16,6 +16,9 @@ type record struct {
 	// runningAnnounceCount and lastAnnounceEnd describe the announces so far, while the index is built.
 	runningAnnounceCount int
 	lastAnnounceEnd      history.Time
+	// lastWithdrawalEnd is that of either kind, and savedSince the start of the last announce that has
+	// returned without an error, or farPast. They too describe the history so far.
+	lastWithdrawalEnd, savedSince history.Time
 	storage
 }
 
@@ -39,6 +42,11 @@ type provider struct {
 	leases  []signedLease
 	// diskLossTimes has the starts with a wiped or restored disk.
 	diskLossTimes []history.Time
+	// withdrawalTimes has when pending withdrawals were added: by a call, or for the earlier claims that its search has found.
+	withdrawalTimes []history.Time
+	// confirmations has the polls that showed none pending, and pendingCount is that of the last poll while the index is built.
+	confirmations []interval
+	pendingCount  int
 	// expiries and addresses map each value to when it was first signed or announced.
 	expiries  map[history.Time]history.Time
 	addresses map[string]history.Time
@@ -79,6 +87,8 @@ func buildProviderIndex(events []history.Event, report *Report) *providerIndex {
 			index.addAnnounceEnd(event.Time, event.AnnounceEnd)
 		case event.Withdrawal != nil:
 			index.addWithdrawal(event.Time, event.Withdrawal)
+		case event.WithdrawalStatus != nil:
+			index.getProvider(event.WithdrawalStatus.Provider).addWithdrawalStatus(event.Time, event.WithdrawalStatus)
 		case event.LeaseSigned != nil:
 			index.getProvider(event.LeaseSigned.Provider).addLease(event.Time, event.LeaseSigned)
 		}
@@ -95,15 +105,22 @@ func (x *providerIndex) getProvider(peer history.Peer) *provider {
 }
 
 func (x *providerIndex) addWithdrawal(at history.Time, event *history.Withdrawal) {
+	if p := x.getProvider(event.Provider); event.IsImmediate {
+		p.withdrawalTimes = append(p.withdrawalTimes, at)
+	}
 	for _, id := range event.Contents {
 		withdrawn := x.records[recordKey{event.Provider, id}]
-		if withdrawn != nil && !event.HasFailed {
+		if withdrawn == nil {
+			continue
+		}
+		if !event.HasFailed {
 			last := withdrawn.getLastAnnounced()
 			last.end = min(last.end, at)
 		}
-		if withdrawn != nil && event.IsImmediate {
+		if event.IsImmediate {
 			withdrawn.addWithdrawal(at, event)
 		}
+		withdrawn.lastWithdrawalEnd = at
 	}
 }
 
@@ -134,7 +151,7 @@ func (x *providerIndex) addAnnounceStart(at history.Time, start *history.Announc
 			if x.contents[id] == nil {
 				x.contents[id] = &content{id: id, storedExpiry: farPast}
 			}
-			announced = &record{provider: announcer, content: x.contents[id], storage: newStorage()}
+			announced = &record{provider: announcer, content: x.contents[id], lastWithdrawalEnd: farPast, savedSince: farPast, storage: newStorage()}
 			x.records[key] = announced
 			announced.content.records = append(announced.content.records, announced)
 			announcer.records = append(announcer.records, announced)
@@ -152,6 +169,9 @@ func (x *providerIndex) addAnnounceEnd(at history.Time, end *history.AnnounceEnd
 			if announced := x.records[recordKey{end.Provider, id}]; announced != nil {
 				announced.getLastAnnounced().end = farFuture
 				announced.runningAnnounceCount, announced.lastAnnounceEnd = announced.runningAnnounceCount-1, at
+				if result.Outcome != history.Aborted && !end.HasFailed {
+					announced.savedSince = x.callStarts[callKey{end.Provider, end.Call}]
+				}
 			}
 		}
 	}

@@ -19,11 +19,6 @@ func (r Report) String() string {
 	fmt.Fprintf(&text, "%s: %d violations, %d wrong answers in %d lookups (%d more aborted), %d events\n",
 		verdict, r.ViolationCount, r.WrongAnswerCount, r.LookupCount, r.AbortedLookupCount, r.EventCount)
 	fmt.Fprintf(&text, "whole run: %v of lookups answered correctly, %v of announces STORED\n", r.WholeRun.AllLookups, r.WholeRun.Announces)
-	if r.UnfinishedIDCount > 0 {
-		offered := r.WholeRun.Announces
-		offered.addCalls(r.UnfinishedIDCount, false)
-		fmt.Fprintf(&text, "unfinished: %d more ids had no result when the run ended, so %v of all ids are STORED\n", r.UnfinishedIDCount, offered)
-	}
 	for _, target := range r.MissedTargets {
 		fmt.Fprintf(&text, "missed target: %s\n", target)
 	}

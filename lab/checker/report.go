@@ -18,7 +18,7 @@ type Report struct {
 	// WrongAnswerCount counts the lookups that violate any rule and the
 	// content ids falsely reported STORED.
 	WrongAnswerCount int `json:"wrong_answer_count"`
-	// MissedTargets describes each success rate below 99.9% outside faults.
+	// MissedTargets describes each success rate below 99.9% outside faults, unfinished ids, and each missed history.Targets.
 	MissedTargets []string `json:"missed_targets,omitempty"`
 	// HistoryProblems tallies what makes the history itself unfit as evidence.
 	HistoryProblems Tally `json:"history_problems"`
@@ -63,7 +63,7 @@ type Report struct {
 	// LookupCount excludes the lookups counted in AbortedLookupCount.
 	LookupCount        int `json:"lookup_count"`
 	AbortedLookupCount int `json:"aborted_lookup_count"`
-	// UnfinishedIDCount is the background ids without a result when the run ended. No rate counts them.
+	// UnfinishedIDCount is the background ids without a result when the run ended. They count as not STORED.
 	UnfinishedIDCount int `json:"unfinished_id_count,omitempty"`
 }
 
@@ -236,6 +236,9 @@ func (r *Report) setVerdict() {
 		r.addProblem("the history has no lookups")
 	} else if r.OutsideFaults.AllLookups.Total == 0 {
 		r.MissedTargets = append(r.MissedTargets, "no lookup ran outside faults")
+	}
+	if r.UnfinishedIDCount > 0 {
+		r.MissedTargets = append(r.MissedTargets, fmt.Sprintf("%d ids had no result when the run ended, expected none", r.UnfinishedIDCount))
 	}
 	for _, rate := range r.OutsideFaults.listRates() {
 		if rate.Total > 0 && rate.Share < successTarget {

@@ -39,8 +39,13 @@ const (
 	RuleUnsignedExpiry Rule = "unsigned_expiry"
 	// RuleOutlivedWithdrawal is an expiry signed only after the withdrawal.
 	RuleOutlivedWithdrawal Rule = "outlived_withdrawal"
-	// RuleWithdrawnRecord is a record that its provider has withdrawn, and has had the time to hide.
+	// RuleWithdrawnRecord is a record that its provider has withdrawn, and has had the time to hide,
+	// or a complete result with one whose withdrawal the provider has reported as confirmed.
 	RuleWithdrawnRecord Rule = "withdrawn_record_returned"
+	// RuleWithdrawnStreamed is such a record in a stream, after repair has had the time to deliver the withdrawal.
+	RuleWithdrawnStreamed Rule = "withdrawn_record_streamed"
+	// RuleWithdrawalOverdue is a withdrawal that is still pending after its records have expired.
+	RuleWithdrawalOverdue Rule = "withdrawal_overdue"
 	// RuleForgedAddress is an address that the provider had not announced.
 	RuleForgedAddress Rule = "address_never_announced"
 )
@@ -114,7 +119,7 @@ var promiseDefinitions = [...]struct {
 	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost,
 		RuleOmittedProvider, RuleLapsedRecord, RuleOutdatedAddress}},
 	promiseAuthentic: {"Authentic", []Rule{RuleEmptyFound, RuleForgedProvider, RuleExpiredRecord,
-		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleWithdrawnRecord, RuleForgedAddress}},
+		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleWithdrawnRecord, RuleWithdrawnStreamed, RuleWithdrawalOverdue, RuleForgedAddress}},
 	promisePhases: {"Phases", []Rule{RuleSkippedPhase, RuleGateNotMet, RuleUnjustifiedStepBack,
 		RuleHeldPhaseChanged, RuleMissingAfterStepBack, RuleV1StoppedEarly, RuleV1CompleteEarly}},
 	promiseRefusal: {"Refusal", []Rule{RuleWrongRefusal, RuleSilentEmptyAnswer, RuleOldReaderServed}},

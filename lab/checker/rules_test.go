@@ -260,8 +260,35 @@ var authenticCases = []ruleCase{
 	{"hit after a signed withdrawal", RuleWithdrawnRecord, serveBoth, 81, 80.9, func(b *builder, at float64) {
 		b.header.WithdrawalDelay = time.Minute
 		b.addAnnounce(10, stored)
-		b.addImmediateWithdrawal(20)
+		b.addImmediateWithdrawal()
 		b.addHit(at, trackedExpiry)
+	}},
+	{"hit after a confirmed withdrawal, in a fault", RuleWithdrawnRecord, serveBoth, 31.1, 31, func(b *builder, at float64) {
+		b.addConfirmedWithdrawal()
+		b.addSplit(25, 50, 0)
+		b.addHit(at, trackedExpiry)
+	}},
+	{"stream after a repair", RuleWithdrawnStreamed, serveBoth, 40.1, 40, func(b *builder, at float64) {
+		b.addConfirmedWithdrawal()
+		b.addStreamedHit(at)
+	}},
+	{"stream after the repair of a restarted server", RuleWithdrawnStreamed, serveBoth, 60.1, 60, func(b *builder, at float64) {
+		b.addConfirmedWithdrawal()
+		b.addServerStart(50, 0, v2, history.DiskKept)
+		b.addStreamedHit(at)
+	}},
+	{"streamed record that has expired", RuleExpiredRecord, serveBoth, 612.1, 612, func(b *builder, at float64) {
+		b.addAnnounce(10, stored)
+		b.addWithdrawal(20)
+		b.addStreamedHit(at)
+	}},
+	{"pending withdrawal of an expired record", RuleWithdrawalOverdue, serveBoth, 754.1, 754, func(b *builder, at float64) {
+		b.header.WithdrawalDelay = time.Minute
+		b.addAnnounce(10, stored)
+		b.addImmediateWithdrawal()
+		b.addWithdrawalStatus(22, 1)
+		b.addWithdrawalStatus(30, 2)
+		b.addWithdrawalStatus(at, 1)
 	}},
 	{"address announced later", RuleForgedAddress, serveBoth, 21.1, 21, func(b *builder, at float64) {
 		b.addAnnounce(10, stored)

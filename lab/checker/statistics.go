@@ -47,6 +47,7 @@ func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
 	}
 	insideFault := c.faults.disturbance.overlaps(write.widen(c.header.RecorderUncertainty))
 	c.getRates(insideFault).Announces.addCalls(count, succeeded)
+	c.targets.addSamples(metricStored, write.start, count, succeeded, insideFault)
 	if !succeeded && !insideFault {
 		c.report.FailuresOutsideFaults.addExample("an announce did not store %d ids during [%v, %v]", count, write.start, write.end)
 	}
@@ -75,9 +76,11 @@ func (c *checker) countLookup(call lookup, expected expectation, succeeded, insi
 	switch expected {
 	case expectFound:
 		rates.StoredLookups.addCalls(1, succeeded)
+		c.targets.addSamples(metricFound, call.Scheduled, 1, succeeded, insideFault)
 		c.statistics.storedLookups = append(c.statistics.storedLookups, result)
 	case expectNotFound:
 		rates.AbsentLookups.addCalls(1, succeeded)
+		c.targets.addSamples(metricNotFound, call.Scheduled, 1, succeeded, insideFault)
 		c.statistics.absentLookups = append(c.statistics.absentLookups, result)
 		if !insideFault {
 			c.statistics.lastUnexcusedAbsence = call.Scheduled

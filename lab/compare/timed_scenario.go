@@ -33,12 +33,14 @@ func validateTimedLoad(s *scenario.Scenario) error {
 	}
 	for i, cohort := range s.Cohorts {
 		require(len(cohort.Upgraded) <= 1, "cohorts[%d].upgraded has %d points, expected at most 1 in a comparison", i, len(cohort.Upgraded))
+		require(cohort.MaxEntriesPerWriter == 0, "cohorts[%d]: a comparison supports no max_entries_per_writer", i)
 		require(cohort.Churn == nil || cohort.Churn.NewAddressShare == 0 && cohort.Churn.ReturnWeights[scenario.ReturnStale] == 0,
 			"cohorts[%d].churn: a comparison supports neither stale disks nor new addresses", i)
 	}
 	for i, group := range s.Records {
 		require(group.BatchSize <= 1 && group.PlantedHolderCount == 0 && group.RaceShare == 0 && cmp.Or(group.Then, scenario.EndingStay) == scenario.EndingStay,
 			"records[%d]: a comparison supports none of batch_size, planted_holders, race_share and then", i)
+		require(len(group.Steps) == 0, "records[%d]: a comparison supports no steps", i)
 		require(group.Timeout == s.Records[0].Timeout, "records[%d].timeout is %v, expected that of records[0] in a comparison", i, group.Timeout)
 	}
 	for i, load := range s.Lookups {

@@ -152,13 +152,13 @@ func (w *World) Provide(id world.NodeID, contents []world.Content, timeout time.
 }
 
 // Withdraw implements world.World.
-func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(error)) {
-	runOnNode(w, id, func(node *Node) (int, error) { return node.Withdraw(contents) }, func(_ int, err error) { done(err) })
+func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(int, error)) {
+	runOnNode(w, id, func(node *Node) (int, error) { return node.Withdraw(contents) }, done)
 }
 
 // WithdrawAtExpiry implements world.World.
-func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(error)) {
-	runOnNode(w, id, func(node *Node) (int, error) { return node.WithdrawAtExpiry(contents) }, func(_ int, err error) { done(err) })
+func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(int, error)) {
+	runOnNode(w, id, func(node *Node) (int, error) { return node.WithdrawAtExpiry(contents) }, done)
 }
 
 // GetPeerStatus implements world.World.

@@ -35,6 +35,8 @@ type AnnounceEnd struct {
 	Call     uint64 `json:"call"`
 	// Results names each content id of the call once.
 	Results []AnnounceResult `json:"results"`
+	// HasFailed means that the call returned an error, so the provider may not have saved the ids.
+	HasFailed bool `json:"failed,omitempty"`
 }
 
 // AnnounceResult is the result shared by some content ids of one announce.
@@ -77,10 +79,20 @@ type Withdrawal struct {
 	Contents []Content `json:"contents"`
 	// HasFailed means that the call returned an error, so the ids may or may not be withdrawn.
 	HasFailed bool `json:"failed,omitempty"`
+	// HasUnprovided means that the provider reported some of the ids as not in its catalog.
+	HasUnprovided bool `json:"unprovided,omitempty"`
 	// IsImmediate marks a signed withdrawal, which ends the records' promise from the call's Start
 	// on, and hides them. Otherwise they are only no longer renewed.
 	IsImmediate bool `json:"immediate,omitempty"`
 	Start       Time `json:"start,omitempty"`
+}
+
+// WithdrawalStatus is emitted just after a provider has reported its pending withdrawals.
+type WithdrawalStatus struct {
+	Provider Peer `json:"provider"`
+	// Start is when the status was requested.
+	Start        Time `json:"start"`
+	PendingCount int  `json:"pending,omitempty"`
 }
 
 // LeaseSigned is emitted when a provider signs a record lease, for an announce
@@ -136,8 +148,10 @@ type Lookup struct {
 	// Positions has the key's position in v1 and in v2, as 64 hex digits. It is needed
 	// only with Unavailable, which no hold excuses without it.
 	Positions []string `json:"positions,omitempty"`
-	// Providers lists everything that was delivered to the caller.
+	// Providers is the result.
 	Providers []ProviderRecord `json:"providers,omitempty"`
+	// StreamedOnly has the records that were delivered before the end, and that the result has dropped or replaced.
+	StreamedOnly []ProviderRecord `json:"streamed_only,omitempty"`
 }
 
 // ProviderRecord is one provider as a lookup returned it.

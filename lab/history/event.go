@@ -31,34 +31,36 @@ type Event struct {
 	// Time is when the event happened. For a Lookup it is the end of the call.
 	Time Time `json:"t"`
 
-	Header          *Header          `json:"header,omitempty"`
-	PeerStart       *PeerStart       `json:"peer_start,omitempty"`
-	PeerStop        *PeerStop        `json:"peer_stop,omitempty"`
-	PeerProgress    *PeerProgress    `json:"peer_progress,omitempty"`
-	AnnounceStart   *AnnounceStart   `json:"announce_start,omitempty"`
-	AnnounceEnd     *AnnounceEnd     `json:"announce_end,omitempty"`
-	BulkAnnounce    *BulkAnnounce    `json:"bulk_announce,omitempty"`
-	BulkBacklog     *BulkBacklog     `json:"bulk_backlog,omitempty"`
-	Withdrawal      *Withdrawal      `json:"withdrawal,omitempty"`
-	LeaseSigned     *LeaseSigned     `json:"lease_signed,omitempty"`
-	LeaseConfirmed  *LeaseConfirmed  `json:"lease_confirmed,omitempty"`
-	Lookup          *Lookup          `json:"lookup,omitempty"`
-	PolicyIssued    *PolicyIssued    `json:"policy_issued,omitempty"`
-	PolicyInstalled *PolicyInstalled `json:"policy_installed,omitempty"`
-	NewOnlyReported *NewOnlyReported `json:"new_only_reported,omitempty"`
-	Adoption        *Adoption        `json:"adoption,omitempty"`
-	Operator        *Operator        `json:"operator,omitempty"`
-	FaultStart      *FaultStart      `json:"fault_start,omitempty"`
-	FaultEnd        *FaultEnd        `json:"fault_end,omitempty"`
-	HoldStart       *Hold            `json:"hold_start,omitempty"`
-	HoldEnd         *Hold            `json:"hold_end,omitempty"`
-	Holders         *Holders         `json:"holders,omitempty"`
-	PrivacyProbe    *PrivacyProbe    `json:"privacy_probe,omitempty"`
-	Traffic         *Traffic         `json:"traffic,omitempty"`
-	Preload         *Preload         `json:"preload,omitempty"`
-	Window          *Window          `json:"window,omitempty"`
-	Members         *Members         `json:"members,omitempty"`
-	Usage           *Usage           `json:"usage,omitempty"`
+	Header           *Header           `json:"header,omitempty"`
+	PeerStart        *PeerStart        `json:"peer_start,omitempty"`
+	PeerStop         *PeerStop         `json:"peer_stop,omitempty"`
+	PeerProgress     *PeerProgress     `json:"peer_progress,omitempty"`
+	AnnounceStart    *AnnounceStart    `json:"announce_start,omitempty"`
+	AnnounceEnd      *AnnounceEnd      `json:"announce_end,omitempty"`
+	BulkAnnounce     *BulkAnnounce     `json:"bulk_announce,omitempty"`
+	BulkBacklog      *BulkBacklog      `json:"bulk_backlog,omitempty"`
+	Withdrawal       *Withdrawal       `json:"withdrawal,omitempty"`
+	WithdrawalStatus *WithdrawalStatus `json:"withdrawal_status,omitempty"`
+	LeaseSigned      *LeaseSigned      `json:"lease_signed,omitempty"`
+	LeaseConfirmed   *LeaseConfirmed   `json:"lease_confirmed,omitempty"`
+	Lookup           *Lookup           `json:"lookup,omitempty"`
+	PolicyIssued     *PolicyIssued     `json:"policy_issued,omitempty"`
+	PolicyInstalled  *PolicyInstalled  `json:"policy_installed,omitempty"`
+	NewOnlyReported  *NewOnlyReported  `json:"new_only_reported,omitempty"`
+	Adoption         *Adoption         `json:"adoption,omitempty"`
+	Operator         *Operator         `json:"operator,omitempty"`
+	FaultStart       *FaultStart       `json:"fault_start,omitempty"`
+	FaultEnd         *FaultEnd         `json:"fault_end,omitempty"`
+	HoldStart        *Hold             `json:"hold_start,omitempty"`
+	HoldEnd          *Hold             `json:"hold_end,omitempty"`
+	Holders          *Holders          `json:"holders,omitempty"`
+	PrivacyProbe     *PrivacyProbe     `json:"privacy_probe,omitempty"`
+	Traffic          *Traffic          `json:"traffic,omitempty"`
+	Preload          *Preload          `json:"preload,omitempty"`
+	Window           *Window           `json:"window,omitempty"`
+	Targets          *Targets          `json:"targets,omitempty"`
+	Members          *Members          `json:"members,omitempty"`
+	Usage            *Usage            `json:"usage,omitempty"`
 }
 
 // Header holds the settings of a run. Emit it once per file, first, at time 0.

@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -102,11 +104,14 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 		event.IsRefusedLocally = result.IsRefusedLocally
 	}
 	for _, provider := range result.Providers {
-		returned := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}
-		if known := r.population.byPeer[provider.ID]; known != nil {
-			returned.Provider = known.getPeer()
+		event.Providers = append(event.Providers, r.convertProvider(provider))
+	}
+	for _, provider := range result.Streamed {
+		if !slices.ContainsFunc(result.Providers, func(final lookup.Provider) bool {
+			return final.ID == provider.ID && final.Expiry.Equal(provider.Expiry) && slices.EqualFunc(final.Addresses, provider.Addresses, bytes.Equal)
+		}) {
+			event.StreamedOnly = append(event.StreamedOnly, r.convertProvider(provider))
 		}
-		event.Providers = append(event.Providers, returned)
 	}
 	r.recordAt(end, history.Event{Lookup: event})
 	switch {
@@ -119,4 +124,12 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 	if result.Outcome == lookup.Unavailable {
 		r.reportDetail("UNAVAILABLE for v%d reader %d, content %d, from %v: %s", event.Version, event.Reader, c.id, event.Scheduled.Round(time.Millisecond), result.Reason)
 	}
+}
+
+func (r *runner) convertProvider(provider lookup.Provider) history.ProviderRecord {
+	converted := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}
+	if known := r.population.byPeer[provider.ID]; known != nil {
+		converted.Provider = known.getPeer()
+	}
+	return converted
 }

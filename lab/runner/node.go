@@ -42,11 +42,12 @@ type node struct {
 	// startTime is when the last start ended.
 	startTime history.Time
 	// lastStart is the event of the last start.
-	lastStart   *history.PeerStart
-	addresses   []string
-	hasSnapshot bool
-	renewals    renewalState
-	progress    progressState
+	lastStart      *history.PeerStart
+	addresses      []string
+	hasSnapshot    bool
+	renewals       renewalState
+	progress       progressState
+	withdrawalPoll withdrawalPollState
 
 	// conditions is baseConditions with the faults applied.
 	baseConditions, conditions world.Conditions
@@ -120,7 +121,7 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 		n.isIsolated = n.role == config.RoleClient && (n.isIsolated || disk == world.DiskWiped) && r.isCutFromCoordinators(n)
 		spec := world.NodeSpec{ID: n.id, Key: n.seed, Role: n.role, Version: n.version, HasNewAddress: hasNewAddress, Disk: disk, Conditions: n.conditions}
 		if n.slot != nil {
-			spec.Machine = n.slot.machine
+			spec.Machine, spec.MaxEntriesPerWriter = n.slot.machine, n.slot.cohort.MaxEntriesPerWriter
 		}
 		r.world.Start(spec, func(started world.Started, err error) {
 			if !r.failOnError(fmt.Sprintf("start %s %d", n.role, n.id), err) {
@@ -159,6 +160,9 @@ func (r *runner) startNew(n *node, done func()) {
 
 // stop tells done whether n was running. If so, only this caller may bring it back.
 func (r *runner) stop(n *node, mode world.StopMode, done func(wasRunning bool)) {
+	if mode == world.StopCrash && n.role == config.RoleServer && r.crashRandom.Float64() < r.scenario.GetPowerLossShare() {
+		mode = world.StopPowerLoss
+	}
 	wasRunning := false
 	n.enqueue(func(finish func()) {
 		if wasRunning = n.isRunning; wasRunning {

@@ -64,11 +64,14 @@ func (r *runner) drainProbes(done func()) {
 	})
 }
 
-// summarizeProbes keeps the history of one of several machines small. Each machine
-// sees only a part of a provider's traffic, and the same leases as the others. Of
-// the writes that new clients may send to the old keyspace, the last one stays.
+// summarizeProbes keeps the history of one of several machines small. It omits the leases, which
+// all machines see, and the traffic unless the scenario limits it. Of the writes that new clients
+// may send to the old keyspace, the last one stays.
 func (r *runner) summarizeProbes(report world.ProbeReport) world.ProbeReport {
 	summary := world.ProbeReport{InspectedCount: report.InspectedCount}
+	if r.scenario.Checks.Pacing != (history.PacingLimits{}) {
+		summary.Writes = report.Writes
+	}
 	var lastWrite []world.Exposure
 	for _, exposure := range report.Exposures {
 		if exposure.Contents = exposure.Contents[:1]; !isOldWrite(exposure) {

@@ -36,11 +36,11 @@ func TestReportCountsTheBackgroundIDsWithoutAResult(t *testing.T) {
 	s := newScenario(t, `, "timeline": [{"at": "6s", "action": "crash", "select": [{"role": "client"}]}]`)
 	s.Records = append(s.Records, scenario.RecordGroup{Name: "bulk", IsBackground: true, Count: 400, Cohort: "clients", BatchSize: 10, Over: scenario.Duration(10 * time.Second)})
 	result, _ := runScenario(t, s)
-	unfinishedCount, finishedCount := result.Check.UnfinishedIDCount, result.Check.WholeRun.Announces.Total-s.Records[0].Count
-	if unfinishedCount == 0 || unfinishedCount+finishedCount != 400 {
-		t.Errorf("%d background ids are unfinished and %d finished, expected some unfinished ones among 400", unfinishedCount, finishedCount)
+	report, offeredCount := result.Check, 400+s.Records[0].Count
+	if announces := report.WholeRun.Announces; report.UnfinishedIDCount == 0 || announces.Total != offeredCount || announces.Succeeded > offeredCount-report.UnfinishedIDCount {
+		t.Errorf("%d ids are unfinished and %v STORED, expected some unfinished ones as failures among %d", report.UnfinishedIDCount, announces, offeredCount)
 	}
-	if expected := fmt.Sprintf("/%d) of all ids are STORED", 400+s.Records[0].Count); !strings.Contains(result.Check.String(), expected) {
-		t.Errorf("the report lacks %q:\n%s", expected, result.Check)
+	if expected := fmt.Sprintf("missed target: %d ids had no result", report.UnfinishedIDCount); result.Passed || !strings.Contains(report.String(), expected) {
+		t.Errorf("expected a failed run with %q:\n%v", expected, result)
 	}
 }

@@ -131,7 +131,7 @@ func (r *runner) scheduleAnnounces(g *group) {
 					a.slot = substitute.slot
 				}
 				provider := a.slot.node
-				r.announce(provider, g, batch, func() {
+				r.announce(provider, g, batch, g.Timeout.Get(), func() {
 					a.remainingCount--
 					r.applyEnding(provider, g, batch, a.remainingCount == 0)
 				})
@@ -142,6 +142,8 @@ func (r *runner) scheduleAnnounces(g *group) {
 
 func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastBatch bool) {
 	switch {
+	case len(g.Steps) > 0:
+		r.runSteps(provider, g, batch, g.Steps)
 	case g.Then == scenario.EndingStop, g.Then == scenario.EndingWithdraw:
 		r.withdraw(provider, batch, g.Then == scenario.EndingWithdraw, func() {})
 	case g.Then == scenario.EndingProvideAgain:
@@ -149,7 +151,7 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 			// The announce may overtake the withdrawal, or follow it.
 			r.runAfter(time.Millisecond+openloop.ScaleDuration(maxRaceDelay, r.loadRandom.Float64()), func() {
 				if provider.isAvailable() {
-					r.announce(provider, g, batch, func() {})
+					r.announce(provider, g, batch, g.Timeout.Get(), func() {})
 				}
 			})
 		})
@@ -171,8 +173,9 @@ func (r *runner) withdraw(provider *node, batch []*content, isImmediate bool, do
 			c.storedExpiry = min(c.storedExpiry, r.getTime())
 		}
 	}
-	withdraw(provider.id, ids, func(err error) {
+	withdraw(provider.id, ids, func(withdrawnCount int, err error) {
 		event.HasFailed = err != nil // after a stop, or on a full disk
+		event.HasUnprovided = err == nil && withdrawnCount < len(ids)
 		r.record(history.Event{Withdrawal: event})
 		done()
 	})
@@ -192,7 +195,7 @@ func (r *runner) recordAnnounceStart(provider *node, batch []*content) uint64 {
 	return call
 }
 
-func (r *runner) announce(provider *node, g *group, batch []*content, done func()) {
+func (r *runner) announce(provider *node, g *group, batch []*content, timeout time.Duration, done func()) {
 	start, ids := r.getTime(), listContentIDs(batch)
 	end := &history.AnnounceEnd{Provider: provider.getPeer(), Call: r.recordAnnounceStart(provider, batch)}
 	if !r.isLocal(provider) {
@@ -213,7 +216,7 @@ func (r *runner) announce(provider *node, g *group, batch []*content, done func(
 		race = func() { r.findFromCohort(&scenario.LookupLoad{}, r.getTime(), raced) }
 		r.runAfter(openloop.ScaleDuration(maxRaceDelay, r.loadRandom.Float64()), race)
 	}
-	r.world.Provide(provider.id, ids, g.Timeout.Get(), func(results []announce.Result, err error) {
+	r.world.Provide(provider.id, ids, timeout, func(results []announce.Result, err error) {
 		if !closeCall() {
 			return
 		}
@@ -223,7 +226,7 @@ func (r *runner) announce(provider *node, g *group, batch []*content, done func(
 			return
 		}
 		if err != nil { // as on a full disk
-			results = make([]announce.Result, len(batch))
+			results, end.HasFailed = make([]announce.Result, len(batch)), true
 		}
 		for i, c := range batch {
 			r.addAnnounceResult(end, c, results[i])

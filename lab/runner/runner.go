@@ -56,6 +56,8 @@ type runner struct {
 	lockstep *lockstepWorld
 	// random draws what all machines must agree on, and loadRandom the rest.
 	random, loadRandom *rand.Rand
+	// crashRandom selects the crashes that are power losses.
+	crashRandom *rand.Rand
 
 	// origin is time 0 of the history, and loadStart is time 0 of the scenario in it.
 	origin    time.Time
@@ -97,7 +99,7 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, world.Config, er
 	}
 	r := &runner{
 		scenario: s, options: options, parameters: parameters,
-		random: rand.New(rand.NewPCG(s.Seed, 0x72756e6e6572)), openCalls: map[uint64]func(){},
+		random: rand.New(rand.NewPCG(s.Seed, 0x72756e6e6572)), crashRandom: rand.New(rand.NewPCG(s.Seed, 0x6372617368)), openCalls: map[uint64]func(){},
 	}
 	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators(), PeerCount: s.GetPeerCount(), Machines: s.Machines.GetModel()}
 	networkSeed := r.drawKeySeed()
@@ -172,6 +174,9 @@ func (r *runner) startLoad() {
 	for _, window := range r.scenario.Windows {
 		end := r.loadStart + cmp.Or(window.Until, r.scenario.Duration).Get()
 		r.recordAt(r.loadStart+window.From.Get(), history.Event{Window: &history.Window{Name: window.Name, End: end}})
+	}
+	if r.options.Share != nil && r.isObserver() {
+		r.recordTargets()
 	}
 	r.startHolderSampling()
 	r.startRenewalPolling()

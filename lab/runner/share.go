@@ -56,6 +56,7 @@ func (s *Share) Validate(run *scenario.Scenario) error {
 	require(cmp.Or(run.StartPhase, history.ServeBoth) == history.ServeBoth, "start_phase"+suffix)
 	for i, g := range run.Records {
 		require(g.PlantedHolderCount == 0, "records[%d]: planted_holders"+suffix, i)
+		require(len(g.Steps) == 0, "records[%d]: steps"+suffix, i)
 		require(g.Then != scenario.EndingLeave, "records[%d]: then %q"+suffix, i, g.Then)
 	}
 	for i, load := range run.Lookups {
@@ -75,6 +76,19 @@ func (r *runner) joinShare(share *Share) {
 	r.lockstep = newLockstepWorld(r)
 	r.world, r.loadRandom = r.lockstep, rand.New(rand.NewPCG(r.scenario.Seed, uint64(share.Index)))
 	r.origin = share.Origin
+}
+
+// recordTargets leaves the scenario's targets to the checker, since no machine sees all calls.
+func (r *runner) recordTargets() {
+	targets := &history.Targets{Phases: r.scenario.ExpectedPhases}
+	for _, target := range r.scenario.Targets {
+		rate := history.RateTarget{Metric: string(target.Metric), MinShare: target.MinShare}
+		if target.HasWindow() { // a call may start at the last instant
+			rate.From, rate.Until = r.loadStart+target.GetFrom().Get(), r.loadStart+cmp.Or(target.Until, r.scenario.Duration+1).Get()
+		}
+		targets.Rates = append(targets.Rates, rate)
+	}
+	r.record(history.Event{Targets: targets})
 }
 
 // getPeerMachines returns the first machine with peers, and the number of those.

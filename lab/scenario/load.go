@@ -37,6 +37,8 @@ type RecordGroup struct {
 	// Timeout is that of an announce. Zero is the product's default.
 	Timeout Duration `json:"timeout,omitempty"`
 	Then    Ending   `json:"then,omitempty"`
+	// Steps follow each announce of the group, in order. They exclude Then.
+	Steps []Step `json:"steps,omitempty"`
 	// TrackedCount is the number of ids, from the first, whose holders are sampled.
 	TrackedCount int `json:"tracked,omitempty"`
 	// RaceShare of the announces get one lookup while they run and one as they end.

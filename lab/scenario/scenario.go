@@ -29,6 +29,9 @@ type Scenario struct {
 	Defaults string `json:"defaults,omitempty"`
 	// Parameters overrides Defaults.
 	Parameters Parameters `json:"parameters,omitempty"`
+	// PowerLossShare of the crashes of servers, in churn and in the timeline, are power losses, after which
+	// a server verifies its stores. It is DefaultPowerLossShare if nil.
+	PowerLossShare *float64 `json:"power_loss_share,omitempty"`
 	// StartPhase is reached through the gates during the warm-up.
 	StartPhase history.Phase `json:"start_phase,omitempty"`
 
@@ -47,6 +50,14 @@ type Scenario struct {
 	Stages []Stage `json:"stages,omitempty"`
 	// ExpectedPhases, if not empty, is the exact sequence of installed phases.
 	ExpectedPhases []history.Phase `json:"expected_phases,omitempty"`
+}
+
+// DefaultPowerLossShare exercises the restart with a verification as often as the one without.
+const DefaultPowerLossShare = 0.5
+
+// GetPowerLossShare returns PowerLossShare or its default.
+func (s *Scenario) GetPowerLossShare() float64 {
+	return *cmp.Or(s.PowerLossShare, new(DefaultPowerLossShare))
 }
 
 // Network describes the links.
@@ -87,6 +98,8 @@ type Cohort struct {
 	MaxClockOffset Duration `json:"max_clock_offset,omitempty"`
 	MaxClockDrift  float64  `json:"max_clock_drift,omitempty"`
 	Churn          *Churn   `json:"churn,omitempty"`
+	// MaxEntriesPerWriter is that quota of a server. Zero is the product's default.
+	MaxEntriesPerWriter int `json:"max_entries_per_writer,omitempty"`
 }
 
 // Link is the access link of a peer.

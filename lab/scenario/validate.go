@@ -43,6 +43,7 @@ func (s *Scenario) Validate() error {
 	v.requireDuration("ready_timeout", s.ReadyTimeout)
 	requireRange(v, "coordinators", s.GetCoordinatorCount(), 1, identity.MaxCommitteeSize)
 	requireOption(v, "defaults", s.Defaults, DefaultsDevelopment, DefaultsProduction)
+	v.requireShare("power_loss_share", s.GetPowerLossShare())
 	requireOption(v, "start_phase", s.StartPhase, phases...)
 	for _, phase := range s.ExpectedPhases {
 		v.require(slices.Contains(phases, phase), "expected_phases has %q, expected one of %q", phase, phases)
@@ -134,6 +135,8 @@ func (v validator) checkCohort(index int, parameters *config.Parameters) {
 	// Two clocks may be off in opposite directions.
 	maxOffset := parameters.ClockTolerance/2 - time.Duration(cohort.MaxClockDrift*float64(world.ClockStepInterval))
 	requireRange(v, "max_clock_offset", cohort.MaxClockOffset, 0, Duration(maxOffset))
+	requireRange(v, "max_entries_per_writer", cohort.MaxEntriesPerWriter, 0, maxCount)
+	v.require(cohort.MaxEntriesPerWriter == 0 || cohort.Role == config.RoleServer, "max_entries_per_writer applies only with the role %q", config.RoleServer)
 	if churn := cohort.Churn; churn != nil {
 		v.enterObject("churn").checkChurn(churn)
 	}
@@ -209,6 +212,10 @@ func (v validator) checkGroup(index int) {
 	v.requireDuration("timeout", group.Timeout)
 	requireOption(v, "then", group.Then, EndingStay, EndingStop, EndingWithdraw, EndingProvideAgain, EndingLeave)
 	v.requireShare("race_share", group.RaceShare)
+	v.require(group.Then == "" || len(group.Steps) == 0, "then and steps are both set, expected at most one")
+	for i, step := range group.Steps {
+		v.enterElement("steps", i).checkStep(step)
+	}
 }
 
 // checkPeerSource requires that a cohort, or all for an empty name, starts with

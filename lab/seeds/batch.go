@@ -189,6 +189,8 @@ func listFeatures(events []history.Event, report *checker.Report) map[string]boo
 			features[string(event.FaultStart.Kind)] = true
 		case event.Usage != nil && event.Usage.CPUTime > 0:
 			features["overload"] = true
+		case event.WithdrawalStatus != nil && event.WithdrawalStatus.PendingCount == 0:
+			features["confirmed withdrawal"] = true
 		case event.HoldStart != nil:
 			features["suspected split"] = true
 		case event.PolicyIssued != nil && event.PolicyIssued.V2Complete:

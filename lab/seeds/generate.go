@@ -20,6 +20,7 @@ const (
 	serverCohort  = "servers"
 	clientCohort  = "clients"
 	earlyGroup    = "early"
+	bulkGroup     = "bulk"
 	plantedPrefix = "planted"
 )
 
@@ -64,6 +65,11 @@ func Generate(seed uint64) *scenario.Scenario {
 	// A third of the seeds have none, among them those that tests of earlier bugs name.
 	if seed%3 != 2 {
 		g.drawWithdrawals()
+	}
+	if hasSteps(seed) {
+		g.drawProviderSteps()
+	} else {
+		g.scenario.PowerLossShare = new(0.0) // only their power_loss events are power losses
 	}
 	slices.SortStableFunc(g.scenario.Timeline, func(a, b scenario.Event) int { return int(a.At - b.At) })
 	return g.scenario

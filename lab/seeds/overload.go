@@ -33,7 +33,7 @@ func (g *generator) drawOverload() {
 		Cohort: drawOption(g, "", clientCohort), AbsentShare: 0.7, Timeout: newDuration(4),
 	})
 	if g.drawChance(0.5) {
-		s.Records = append(s.Records, scenario.RecordGroup{Name: "bulk", Count: 300, At: newDuration(start), ProviderCount: 3, BatchSize: bulkCallSize, IsBackground: true})
+		s.Records = append(s.Records, scenario.RecordGroup{Name: bulkGroup, Count: 300, At: newDuration(start), ProviderCount: 3, BatchSize: bulkCallSize, IsBackground: true})
 	}
 	for _, metric := range []scenario.Metric{scenario.MetricFound, scenario.MetricNotFound} {
 		s.Targets = append(s.Targets, scenario.Target{Metric: metric, MinShare: 1, From: new(s.Duration - newDuration(recoveredSeconds))})

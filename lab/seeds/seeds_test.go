@@ -16,7 +16,8 @@ func isRaceDetectorOn() bool {
 }
 
 func TestGeneratedScenariosSurviveTheFileFormat(t *testing.T) {
-	for seed := range uint64(300) {
+	for index := range uint64(600) {
+		seed := index/2 + index%2*FirstStepSeed
 		data, _ := Generate(seed).Encode()
 		if parsed, err := scenario.Parse(data); err != nil || !reflect.DeepEqual(parsed, Generate(seed)) {
 			t.Fatalf("the scenario of seed %d changes when printed and parsed, error %v", seed, err)
@@ -59,5 +60,16 @@ func expectEqualRuns(t *testing.T, seed uint64) {
 	}
 	if result, events, err := Run(t.Context(), seed); err != nil || !reflect.DeepEqual(events, expectedEvents) || !reflect.DeepEqual(result, expectedResult) {
 		t.Errorf("two runs of seed %d differ, error %v", seed, err)
+	}
+}
+
+func TestSeedsWithStepsViolateNoPromise(t *testing.T) {
+	t.Parallel()
+	count := 6
+	if isRaceDetectorOn() {
+		count = 1
+	}
+	if summary, err := RunBatch(t.Context(), FirstStepSeed, count, runtime.GOMAXPROCS(0), func(*Failure) {}); err != nil || !summary.Passed || summary.Coverage["confirmed withdrawal"] == 0 {
+		t.Fatalf("error %v, failures %v\n%v", err, summary.Failures, summary)
 	}
 }

@@ -47,6 +47,8 @@ type Node struct {
 	Disk     Disk
 	// MaxAnnounceRate is that of peer.Config, from the next start on.
 	MaxAnnounceRate int
+	// MaxEntriesPerWriter, unless it is zero, is that quota of the stores that a server creates.
+	MaxEntriesPerWriter int
 	// AdvertisedAddress, if valid, replaces that of Endpoint in a server's configuration.
 	AdvertisedAddress netip.AddrPort
 	// NetworkFile, if not nil, replaces the cluster's from the next start on.
@@ -128,7 +130,9 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 		peerConfig.Address, peerConfig.Stores = cmp.Or(n.AdvertisedAddress, n.Endpoint.Address), map[keyspace.Version]store.Records{}
 		for version := OldVersion; version <= n.Version; version++ {
 			if n.Disk.Stores[version] == nil {
-				n.Disk.Stores[version] = memory.NewRecords(config.NewPeer(n.Role).GetQuota())
+				quota := config.NewPeer(n.Role).GetQuota()
+				quota.MaxEntriesPerWriter = cmp.Or(n.MaxEntriesPerWriter, quota.MaxEntriesPerWriter)
+				n.Disk.Stores[version] = memory.NewRecords(quota)
 			}
 			if peerConfig.Stores[version] = n.Disk.Stores[version]; n.consumeVolatileWatermark(version) {
 				peerConfig.IntactStores |= keyspace.NewVersions(version)

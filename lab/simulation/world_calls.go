@@ -43,11 +43,7 @@ func (w *World) Find(id world.NodeID, content world.Content, options world.FindO
 	w.revealContent(multihash)
 	callPeer(w, id, func(finish func(world.FindResult, error)) {
 		var found world.FindResult
-		onProvider := func(lookup.Provider) {
-			if found.FirstProviderTime.IsZero() {
-				found.FirstProviderTime = w.nodes[id].shard.Now()
-			}
-		}
+		onProvider := func(provider lookup.Provider) { found.AddStreamed(provider, w.nodes[id].shard.Now()) }
 		w.nodes[id].Peer.Find(multihash, lookup.Options{Timeout: options.Timeout, Limit: options.Limit, OnProvider: onProvider}, func(result lookup.Result) {
 			found.Result, found.EndTime = result, w.nodes[id].shard.Now()
 			finish(found, nil)
@@ -70,15 +66,15 @@ func (w *World) Provide(id world.NodeID, contents []world.Content, timeout time.
 }
 
 // Withdraw implements world.World.
-func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(error)) {
-	callPeer(w, id, func(finish func(int, error)) { w.nodes[id].Peer.Withdraw(world.NewMultihashes(contents), finish) }, func(_ int, err error) { done(err) })
+func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(int, error)) {
+	callPeer(w, id, func(finish func(int, error)) { w.nodes[id].Peer.Withdraw(world.NewMultihashes(contents), finish) }, done)
 }
 
 // WithdrawAtExpiry implements world.World.
-func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(error)) {
+func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(int, error)) {
 	callPeer(w, id, func(finish func(int, error)) {
 		w.nodes[id].Peer.WithdrawAtExpiry(world.NewMultihashes(contents), finish)
-	}, func(_ int, err error) { done(err) })
+	}, done)
 }
 
 // GetPeerStatus implements world.World.

@@ -82,7 +82,7 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 		n.Disk = n.snapshot.Clone()
 	}
 	n.Disk.countLogCommits()
-	n.Version = spec.Version
+	n.Version, n.MaxEntriesPerWriter = spec.Version, spec.MaxEntriesPerWriter
 	w.addHost(n)
 	w.applyConditions(n, spec.Conditions)
 	var logger *slog.Logger

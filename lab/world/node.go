@@ -49,6 +49,8 @@ type NodeSpec struct {
 	Conditions Conditions
 	// Machine is the index of a peer's machine in a simulation. It never changes.
 	Machine int
+	// MaxEntriesPerWriter, unless it is zero, replaces that quota of a server. It never changes.
+	MaxEntriesPerWriter int
 }
 
 // Started describes a running node.

@@ -80,10 +80,10 @@ type World interface {
 	Find(node NodeID, content Content, options FindOptions, done func(FindResult, error))
 	// Provide runs peer.Peer.Provide, for at most announce.MaxCallSize contents.
 	Provide(node NodeID, contents []Content, timeout time.Duration, done func([]announce.Result, error))
-	// Withdraw runs peer.Peer.Withdraw.
-	Withdraw(node NodeID, contents []Content, done func(error))
+	// Withdraw runs peer.Peer.Withdraw. done gets how many of contents were provided.
+	Withdraw(node NodeID, contents []Content, done func(int, error))
 	// WithdrawAtExpiry runs peer.Peer.WithdrawAtExpiry.
-	WithdrawAtExpiry(node NodeID, contents []Content, done func(error))
+	WithdrawAtExpiry(node NodeID, contents []Content, done func(int, error))
 	// GetPeerStatus runs peer.Peer.GetStatus. Status.Policy may be nil.
 	GetPeerStatus(node NodeID, done func(peer.Status, error))
 
@@ -129,6 +129,15 @@ type FindResult struct {
 	// FirstProviderTime is zero if no provider was delivered.
 	FirstProviderTime time.Time
 	EndTime           time.Time
+	// Streamed has the providers that were delivered before the end.
+	Streamed []lookup.Provider
+}
+
+// AddStreamed notes a provider that is delivered at now.
+func (r *FindResult) AddStreamed(provider lookup.Provider, now time.Time) {
+	if r.Streamed = append(r.Streamed, provider); len(r.Streamed) == 1 {
+		r.FirstProviderTime = now
+	}
 }
 
 // Cost is what all nodes, stopped ones included, have used. A world leaves zero

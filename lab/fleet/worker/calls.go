@@ -29,10 +29,8 @@ func callPeer[T any](s *Service, run Run, result *T, operation func(context.Cont
 func (s *Service) Find(request Request[Find], result *world.FindResult) error {
 	find := request.Argument
 	return callPeer(s, request.Run, result, func(ctx context.Context, n *node.Node) (result world.FindResult, err error) {
-		options := lookup.Options{Timeout: find.Options.Timeout, Limit: find.Options.Limit, OnProvider: func(lookup.Provider) {
-			if result.FirstProviderTime.IsZero() {
-				result.FirstProviderTime = time.Now()
-			}
+		options := lookup.Options{Timeout: find.Options.Timeout, Limit: find.Options.Limit, OnProvider: func(provider lookup.Provider) {
+			result.AddStreamed(provider, time.Now())
 		}}
 		result.Result, err = n.Find(ctx, world.NewMultihash(find.Content), options)
 		result.EndTime = time.Now()

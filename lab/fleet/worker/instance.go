@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	i.context, i.cancel = context.WithCancel(context.Background())
 	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec, s.saveSemaphore)
 	settings.Listen, hooks.Calls = start.Address, &s.calls
+	settings.MaxEntriesPerWriter = cmp.Or(spec.MaxEntriesPerWriter, settings.MaxEntriesPerWriter)
 	var logger *slog.Logger
 	if s.setup.IsVerbose {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", run.Node)
