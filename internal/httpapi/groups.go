@@ -43,8 +43,8 @@ type GroupWithdrawal struct {
 func (a *api) getGroupRoutes() []route {
 	return []route{
 		{"GET " + groupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listProvided))},
-		{"POST " + groupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
-		{"PUT " + groupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
+		{"POST " + groupPath, accessAdmin, a.requirePeer(a.limitLists(a.provideList))},
+		{"PUT " + groupPath, accessAdmin, a.requirePeer(a.limitLists(a.provideList))},
 		{"DELETE " + groupPath, accessAdmin, a.requirePeer(jsonHandler(a.withdrawGroup))},
 		{"POST " + groupWithdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdrawFromGroup))},
 		{"GET " + groupsPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listGroups))},

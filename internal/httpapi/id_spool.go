@@ -11,8 +11,8 @@ import (
 	"github.com/ipfs/go-cid"
 )
 
-// maxSpoolMemory is the bytes of unread ids, about 100,000, from which an idSpool uses a file.
-const maxSpoolMemory = 4 << 20
+// maxSpoolMemory is the bytes of unread ids, about 29,000, from which an idSpool uses a file.
+const maxSpoolMemory = 1 << 20
 
 // idSpool is a FIFO queue of any number of CIDs, for one producer that never waits and one consumer.
 type idSpool struct {

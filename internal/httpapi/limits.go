@@ -3,6 +3,7 @@ package httpapi
 import (
 	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,18 +29,35 @@ var maxRequestCounts = [accessClassCount]int64{
 	accessSigned: math.MaxInt64,
 }
 
+// maxListCount is the limit on running admin requests whose body is a list. Each can buffer about 4 MB of ids.
+const maxListCount = 256
+
+// limitLists refuses a request at once if maxListCount lists are running.
+func (a *api) limitLists(next http.HandlerFunc) http.Handler {
+	return limitConcurrency(&a.listCount, maxListCount, next)
+}
+
 // limitRequests refuses a request at once if its access class is at its limit.
 func (a *api) limitRequests(access accessClass, next http.Handler) http.Handler {
-	count, limit := &a.requestCounts[access], maxRequestCounts[access]
+	return limitConcurrency(&a.requestCounts[access], maxRequestCounts[access], http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if access == accessMonitor {
+			extendWriteDeadline(w)
+		}
+		next.ServeHTTP(w, r)
+	}))
+}
+
+// limitConcurrency keeps the number of running requests in count, and refuses those beyond limit.
+func limitConcurrency(count *atomic.Int64, limit int64, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer count.Add(-1)
 		if count.Add(1) > limit {
 			w.Header().Set("Retry-After", "1")
+			if r.ContentLength < 0 { // net/http would first wait for the end of the body, which may be an open pipe
+				w.Header().Set("Connection", "close")
+			}
 			writeError(w, newError(http.StatusTooManyRequests, "%d requests of this kind are running, which is the limit; retry later", limit))
 			return
-		}
-		if access == accessMonitor {
-			extendWriteDeadline(w)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -2,11 +2,16 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
 func TestLookupsBeyondTheLimitAreRefusedAndBlockNothingElse(t *testing.T) {
@@ -39,4 +44,44 @@ func TestLookupsBeyondTheLimitAreRefusedAndBlockNothingElse(t *testing.T) {
 	if response := serve(handler, newLocalRequest(http.MethodGet, providersPath, "")); response.Code != http.StatusOK {
 		t.Errorf("a lookup after the load = %d, expected 200", response.Code)
 	}
+}
+
+func TestListsBeyondTheLimitAreRefusedAndBlockNothingElse(t *testing.T) {
+	peer := &listPeer{}
+	handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler
+	server := startServer(t, handler)
+	openList := func(method, path string) (*http.Response, io.Closer, error) {
+		body, input := io.Pipe()
+		t.Cleanup(func() { _ = input.Close() })
+		go fmt.Fprintln(input, testCID)
+		response, err := server.openStream(t.Context(), method, path, body)
+		if err == nil {
+			t.Cleanup(func() { _ = response.Body.Close() })
+		}
+		return response, input, err
+	}
+	var response *http.Response
+	var input io.Closer
+	var err error
+	for range maxListCount {
+		response, input, err = openList(http.MethodPost, findListPath) //nolint:bodyclose // the cleanup closes it
+		storetest.RequireNoError(t, err)
+	}
+	for _, route := range [][2]string{{http.MethodPost, findListPath}, {http.MethodPost, provideListPath}, {http.MethodPut, providedPath}, {http.MethodPut, groupPath + "?name=a"}} {
+		if code := serve(handler, newLocalRequest(route[0], route[1], testCID)).Code; code != http.StatusTooManyRequests {
+			t.Errorf("%s = %d, expected 429", route, code)
+		}
+	}
+	_, _, err = openList(http.MethodPost, findListPath) //nolint:bodyclose // the cleanup closes it
+	if failure, isFailure := errors.AsType[*Error](err); !isFailure || failure.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("an open pipe got the error %v, expected 429", err)
+	}
+	if code := serve(handler, newLocalRequest(http.MethodGet, providedPath, "")).Code; code != http.StatusOK {
+		t.Errorf("GET %s = %d, expected 200", providedPath, code)
+	}
+	storetest.RequireNoError(t, input.Close())
+	_, err = io.Copy(io.Discard, response.Body)
+	storetest.RequireNoError(t, err)
+	_, _, err = openList(http.MethodPost, findListPath) //nolint:bodyclose // the cleanup closes it
+	storetest.RequireNoError(t, err)
 }

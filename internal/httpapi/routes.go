@@ -33,12 +33,12 @@ type route struct {
 func (a *api) getRoutes() []route {
 	routes := slices.Concat(a.getStatusRoutes(), a.getGroupRoutes(), []route{
 		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
-		{"POST " + findListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.findList))},
+		{"POST " + findListPath, accessAdmin, a.requirePeer(a.limitLists(a.findList))},
 		{"POST " + verifyPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.verify))},
 		{"POST " + providePath, accessAdmin, a.requirePeer(jsonHandler(a.provide))},
-		{"POST " + provideListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
+		{"POST " + provideListPath, accessAdmin, a.requirePeer(a.limitLists(a.provideList))},
 		{"GET " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listProvided))},
-		{"PUT " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
+		{"PUT " + providedPath, accessAdmin, a.requirePeer(a.limitLists(a.provideList))},
 		{"GET " + backupPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.writeBackup))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
 		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},

@@ -115,6 +115,8 @@ type api struct {
 	coordinator Coordinator
 	// requestCounts is the number of running requests of each access class.
 	requestCounts [accessClassCount]atomic.Int64
+	// listCount is the number of running requests whose body is a list.
+	listCount atomic.Int64
 	// addressRecordVersion is 1 more than the peer's count of address withdrawals
 	// before the last provide call that stored the address record, or 0.
 	addressRecordVersion atomic.Uint64

@@ -26,6 +26,9 @@ const (
 	singleLookupConcurrency = 256
 	// An event loop judges about 25,000 ids a second, so a large batch is divided among several.
 	minBulkPartSize, maxBulkPartCount = 2048, 8
+	// A stream buffers up to three batches, about 40 MB at lookup.MaxBulkSize. One that starts
+	// beside maxLargeStreamCount such streams has batches of smallBatchSize, and smallLookupConcurrency.
+	maxLargeStreamCount, smallBatchSize, smallLookupConcurrency = 8, 1024, 32
 )
 
 // StreamedResult is the end of the lookup of one id of a stream.
@@ -53,20 +56,27 @@ func (n *Node) FindStream(ctx context.Context, ids iter.Seq2[cid.Cid, error], op
 		return err
 	}
 	s := &findStream{node: n, options: lookup.Options{Timeout: options.Timeout, Limit: options.Limit}, onResult: onResult}
-	queued, open := make(chan *StreamedResult, lookup.MaxBulkSize), make(chan *StreamedResult, lookup.MaxBulkSize)
+	batchSize, concurrency := lookup.MaxBulkSize, singleLookupConcurrency
+	if n.largeStreamCount.Add(1) > maxLargeStreamCount {
+		n.largeStreamCount.Add(-1)
+		batchSize, concurrency = smallBatchSize, smallLookupConcurrency
+	} else {
+		defer n.largeStreamCount.Add(-1)
+	}
+	queued, open := make(chan *StreamedResult, batchSize), make(chan *StreamedResult, batchSize)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.Go(func() error {
 		defer close(open)
 		for isOpen := true; isOpen; {
 			var batch []*StreamedResult
-			batch, isOpen = contentid.ReceiveBatch(ctx, queued, lookup.MaxBulkSize, findStreamDelay)
+			batch, isOpen = contentid.ReceiveBatch(ctx, queued, batchSize, findStreamDelay)
 			if err := s.findBulk(ctx, batch, open); err != nil {
 				return err
 			}
 		}
 		return ctx.Err()
 	})
-	workers.Go(func() error { return s.findSingly(ctx, open) })
+	workers.Go(func() error { return s.findSingly(ctx, open, concurrency) })
 	inputErr := queueIDs(ctx, ids, queued)
 	return cmp.Or(workers.Wait(), inputErr)
 }
@@ -179,9 +189,9 @@ func hasExpiredProvider(providers []lookup.Provider) bool {
 	return slices.ContainsFunc(providers, isExpired)
 }
 
-func (s *findStream) findSingly(ctx context.Context, open <-chan *StreamedResult) error {
+func (s *findStream) findSingly(ctx context.Context, open <-chan *StreamedResult, concurrency int) error {
 	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(singleLookupConcurrency)
+	lookups.SetLimit(concurrency)
 	for item := range open {
 		lookups.Go(func() error {
 			if err := s.findOne(ctx, item); err != nil {

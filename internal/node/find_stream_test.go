@@ -3,9 +3,11 @@ package node_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
@@ -37,4 +39,26 @@ func TestFindStreamOnSeveralLoopsAnswersEachIDOnce(t *testing.T) {
 			t.Fatalf("the outcomes at index %d are %q, with error %v; expected one %s", index, outcome, err, expected)
 		}
 	}
+}
+
+// Each stream starts within the input of the previous one, so all run at once, and the last ones have small batches.
+func TestEachOfManyConcurrentFindStreamsAnswersEveryID(t *testing.T) {
+	t.Parallel()
+	const streamCount, idCount = 10, 1100
+	reader := startNode(t, newConfig(t, nodetest.StartForTest(t).Config, config.RoleClient))
+	var runStream func(index int)
+	runStream = func(index int) {
+		indexes := map[int]bool{}
+		err := reader.FindStream(t.Context(), func(yield func(cid.Cid, error) bool) {
+			if index+1 < streamCount {
+				runStream(index + 1)
+			}
+			for number := 0; number < idCount && yield(nodetest.NewCID(fmt.Sprint(number)), nil); number++ {
+			}
+		}, lookup.Options{Timeout: time.Second}, func(result node.StreamedResult) { indexes[result.Index] = true })
+		if len(indexes) != idCount || err != nil {
+			t.Errorf("stream %d returned %d results and %v, expected %d", index, len(indexes), err, idCount)
+		}
+	}
+	runStream(0)
 }

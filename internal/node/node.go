@@ -66,6 +66,8 @@ type Node struct {
 	// additions is read-locked while a stream writes to the catalog.
 	additions sync.RWMutex
 	inputs    inputBuffers
+	// largeStreamCount is the running calls of FindStream that have batches of lookup.MaxBulkSize.
+	largeStreamCount atomic.Int64
 	// addressWithdrawalCount is as in GetAddressWithdrawalCount.
 	addressWithdrawalCount atomic.Uint64
 	damage                 damageSignal
