@@ -51,9 +51,13 @@ func (s *inputBuffers) register(buffer *inputBuffer) (unregister func()) {
 
 // visitAll passes the elements of each buffer of group to visit, which may change them.
 func (s *inputBuffers) visitAll(group Group, visit func(multihashes [][]byte)) {
+	s.visitSelected(group.includes, visit)
+}
+
+func (s *inputBuffers) visitSelected(isSelected func(*inputBuffer) bool, visit func(multihashes [][]byte)) {
 	for key := range s.buffers.Range {
 		buffer := key.(*inputBuffer)
-		if !group.includes(buffer) {
+		if !isSelected(buffer) {
 			continue
 		}
 		buffer.mutex.Lock()
@@ -90,4 +94,20 @@ func (s *inputBuffers) discard(group Group, withdrawn [][]byte) (discarded, othe
 		return nil, withdrawn
 	}
 	return discarded, slices.DeleteFunc(slices.Clone(withdrawn), func(multihash []byte) bool { return isDiscarded[string(multihash)] })
+}
+
+// findInOtherGroups returns, for each of multihashes, whether a buffer outside group has it.
+func (s *inputBuffers) findInOtherGroups(group Group, multihashes [][]byte) map[string]bool {
+	isBuffered := make(map[string]bool, len(multihashes))
+	for _, multihash := range multihashes {
+		isBuffered[string(multihash)] = false
+	}
+	s.visitSelected(func(buffer *inputBuffer) bool { return !group.includes(buffer) }, func(buffered [][]byte) {
+		for _, multihash := range buffered {
+			if _, exists := isBuffered[string(multihash)]; exists {
+				isBuffered[string(multihash)] = true
+			}
+		}
+	})
+	return isBuffered
 }

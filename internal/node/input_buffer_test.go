@@ -52,3 +52,25 @@ func TestWithdrawalAndReplacementFollowTheIDsThatWaitForAnAnnounce(t *testing.T)
 		t.Errorf("the catalog has %d ids, expected 1", len(listSorted(t, provider)))
 	}
 }
+
+func TestWithdrawalDoesNotCountAQueuedIDThatAnotherGroupKeeps(t *testing.T) {
+	t.Parallel()
+	provider, ids := startNode(t, newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)), newMultihashes("id", 3)
+	group, err := provider.GetGroup("group")
+	storetest.RequireNoError(t, err)
+	_, err = provider.ProvideStream(t.Context(), yieldAll(ids[:1], func() {}), time.Millisecond, nil)
+	storetest.RequireNoError(t, err)
+	// The catalog has ids[0] without a group, and another stream has received ids[1].
+	_, err = provider.ProvideStream(t.Context(), yieldAll(ids[1:2], func() {
+		_, err := group.ProvideStream(t.Context(), yieldAll(ids, func() {
+			if count, err := group.Withdraw(t.Context(), ids); count != 1 || err != nil {
+				t.Errorf("Withdraw returned %d and %v, expected 1", count, err)
+			}
+		}), time.Millisecond, nil)
+		storetest.RequireNoError(t, err)
+	}), time.Millisecond, nil)
+	storetest.RequireNoError(t, err)
+	if !isProvidedList(t, provider, ids[:2]) {
+		t.Errorf("the catalog has %d ids, expected 2", len(listSorted(t, provider)))
+	}
+}

@@ -42,8 +42,32 @@ func (n *Node) withdraw(ctx context.Context, group Group, mode withdrawalMode, m
 	if _, err := n.withdrawFromCatalog(ctx, group, mode, discarded); err != nil {
 		return 0, err
 	}
+	keptCount, err := n.countKeptByOtherGroups(ctx, group, discarded)
+	if err != nil {
+		return 0, err
+	}
 	withdrawnCount, err = n.withdrawFromCatalog(ctx, group, mode, others)
-	return withdrawnCount + len(discarded), err
+	return withdrawnCount + len(discarded) - keptCount, err
+}
+
+// countKeptByOtherGroups returns how many of the distinct multihashes another group than group has, in the catalog or in a buffer.
+func (n *Node) countKeptByOtherGroups(ctx context.Context, group Group, multihashes [][]byte) (keptCount int, err error) {
+	if group.isAll || len(multihashes) == 0 {
+		return 0, nil
+	}
+	// An id leaves its buffer only after the catalog has it, so the buffers are read first.
+	isBuffered := n.inputs.findInOtherGroups(group, multihashes)
+	var groupNames [][]string
+	err = n.readCatalog(ctx, func() (err error) {
+		groupNames, err = n.catalog.GetGroupNames(multihashes)
+		return err
+	})
+	for index, names := range groupNames {
+		if isBuffered[string(multihashes[index])] || slices.ContainsFunc(names, func(name string) bool { return name != group.name }) {
+			keptCount++
+		}
+	}
+	return keptCount, err
 }
 
 func (n *Node) withdrawFromCatalog(ctx context.Context, group Group, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
