@@ -14,4 +14,6 @@ State: partly fixed
 
 **Cost.** One renewal of v2 after such a restore.
 
-**What remains.** Both keyspaces are written at once, so v1 has those records until the adopted withdrawal arrives. A restore that is not detected adopts them only if the cursor of v2 passes them before v1 is filled. `TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has` shows that, and is expected to fail. One pass over v2 at every start during that fill should fix it, and was not built.
+**An undetected restore** adopted them only if the cursor of v2 passed them before v1 was filled. Now each run makes one pass over a keyspace that has a saved schedule, as soon as the policy no longer names it while v1 is being filled. The pass is repeated until every id is confirmed, for at most `record_lifetime`. `TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has` had 24 live copies without it. It costs an old provider one unpaced renewal of v2 at such a step back, and at each start during the fill.
+
+**What remains.** Both keyspaces are written at once, so v1 has those records until the adopted withdrawal arrives. `TestRestoredOldProviderWritesNoWithdrawnIDToV1` shows that while v2 answers no write, and is expected to fail. Without that fault it saw no live copy. If v1 waited for v2, an outage of v2 would let the other records lapse.

@@ -46,6 +46,8 @@ type Provider struct {
 	startSequence uint64
 	// restoreSequence is nil once a restored catalog has been renewed. Until then it is the startSequence of its first run.
 	restoreSequence *savedSequence
+	// adoptionStates has the state of the pass over each keyspace.
+	adoptionStates [keyspace.MaxVersion + 1]adoptionState
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial  uint64
 	throttle    *writer.Throttle
@@ -161,7 +163,7 @@ func (p *Provider) isRetained(version keyspace.Version) bool {
 	if version == keyspace.BaseVersion || p.rotations[version] == nil || base == nil || !p.Router.Directory.GetPolicy().Populated.Contains(version) {
 		return false
 	}
-	return p.restoreSequence != nil || p.mayLackStoredIDs(keyspace.BaseVersion) || p.backlog.Sum(backlog.AllStates, wholeCatalog).Expiry != 0
+	return p.restoreSequence != nil || p.adoptionStates[version] == adoptionRunning || p.mayLackStoredIDs(keyspace.BaseVersion) || p.backlog.Sum(backlog.AllStates, wholeCatalog).Expiry != 0
 }
 
 // Provide adds multihashes to the catalog and announces them. done gets one

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/backlog"
 	"github.com/wayfern/wayfern/internal/announce/writer"
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
@@ -39,6 +43,51 @@ func (p *Provider) renewIfRestored() error {
 		}
 	})
 	return nil
+}
+
+// IsAdoptingWithdrawals reports whether a restored catalog may still have ids that were withdrawn before this run.
+func (p *Provider) IsAdoptingWithdrawals() bool {
+	return p.restoreSequence != nil || slices.Contains(p.adoptionStates[:], adoptionRunning)
+}
+
+// adoptionState is the progress of this run's pass over a retained keyspace.
+type adoptionState uint8
+
+const (
+	adoptionNotNeeded adoptionState = iota
+	// adoptionPending means that the keyspace has a schedule of an earlier run, and has not been retained in this one.
+	adoptionPending
+	adoptionRunning
+)
+
+// startAdoptionPasses follows a start or a new policy. A retained keyspace may alone have the withdrawals that a catalog
+// lacks after an undetected restore, and its rotation ends with the fill of the base keyspace, perhaps before it has passed them.
+func (p *Provider) startAdoptionPasses() {
+	written := p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion())
+	for index, state := range p.adoptionStates {
+		if version := keyspace.Version(index); state == adoptionPending && !written.Contains(version) && p.isRetained(version) {
+			p.adoptionStates[version] = adoptionRunning
+			endTime := p.Router.Uptime() + p.Router.Network.RecordLifetime // holders keep no earlier withdrawal for longer
+			p.Router.AfterFunc(0, func() { p.runAdoptionPass(version, endTime, 0) })
+		}
+	}
+}
+
+// runAdoptionPass renews the catalog in version, and repeats that until all is confirmed or the uptime reaches endTime.
+func (p *Provider) runAdoptionPass(version keyspace.Version, endTime time.Duration, failureCount int) {
+	if !p.isRetained(version) || p.Router.Uptime() >= endTime {
+		p.adoptionStates[version] = adoptionNotNeeded
+		return
+	}
+	s := &sweep{provider: p, area: backlog.NewKeyspaceArea(version), isRenewal: true, isBackground: true, timeout: p.getRetryTimeout()}
+	s.startPass(version, true, func() {
+		if !s.passes[version].hasOmitted {
+			p.adoptionStates[version] = adoptionNotNeeded
+			return
+		}
+		delay := flow.GetBackoff(p.Router.Network.ProbeInterval, p.Router.Network.ReannounceInterval/retryDivisor, failureCount)
+		p.Router.AfterFunc(host.Jitter(p.Router, delay), func() { p.runAdoptionPass(version, endTime, failureCount+1) })
+	})
 }
 
 // saveRequests follows an addition that has returned serials. Those of earlier runs may have a withdrawal that

@@ -108,6 +108,7 @@ func (p *Provider) followPolicy() {
 		return
 	}
 	p.inheritExpiries()
+	p.startAdoptionPasses()
 	for _, r := range p.rotations {
 		if r != nil && !p.isWritten(r.version) {
 			r.remove()
@@ -145,6 +146,7 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 		version := keyspace.Version(index)
 		r := p.addRotation(version, *s)
+		p.adoptionStates[version] = adoptionPending
 		if version > saved.orderedVersion { // the buckets are of another order
 			r.setExpiries(r.getEarliestExpiry())
 			r.startFill(backlog.Unfilled)
@@ -156,6 +158,7 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 	}
 	p.inheritExpiries()
+	p.startAdoptionPasses()
 	p.retrier.schedule()
 	// The retry has stored ids after a failed renewal or a change of addresses.
 	if sum := p.backlog.Sum(backlog.Failed|backlog.Deferred, wholeCatalog); sum.Expiry != 0 || sum.Serials.First == backlog.AllSerials.First {

@@ -25,6 +25,10 @@ const (
 	maxHeaderSize = 64 << 10
 )
 
+// ExpiredLifetime is Header.RecordLifetime of a catalog that may lack withdrawals from before
+// Header.Time. Holders may drop those at any time, so such a backup is old at once.
+const ExpiredLifetime = time.Nanosecond
+
 // ErrInvalid marks a file that is no complete backup.
 var ErrInvalid = errors.New("not a complete backup of a catalog")
 
@@ -36,7 +40,7 @@ type Header struct {
 	Time int64
 	// Addresses is the binary multiaddrs of provider_addresses, or those that an IPFS node has reported.
 	Addresses [][]byte
-	// RecordLifetime is the one in force at Time. It is 0 in format 1.
+	// RecordLifetime is the one in force at Time, or ExpiredLifetime. It is 0 in format 1.
 	RecordLifetime time.Duration
 }
 

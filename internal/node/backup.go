@@ -50,7 +50,12 @@ var (
 // WriteBackup writes one state of the catalog to output, while the node runs. It returns the number of ids.
 func (n *Node) WriteBackup(ctx context.Context, output io.Writer) (idCount int, err error) {
 	header := backup.Header{Network: n.network.ID, Provider: n.endpoint.ID, Time: time.Now().UnixMilli(), Addresses: n.reportedAddresses.getContentAddresses()}
-	if header.RecordLifetime, err = evaluate(ctx, &n.process, func() (time.Duration, error) { return n.live.RecordLifetime, nil }); err != nil {
+	if header.RecordLifetime, err = evaluate(ctx, &n.process, func() (time.Duration, error) {
+		if n.peer.GetProvider().IsAdoptingWithdrawals() {
+			return backup.ExpiredLifetime, nil
+		}
+		return n.live.RecordLifetime, nil
+	}); err != nil {
 		return 0, err
 	}
 	err = n.readCatalog(ctx, func() (err error) {
@@ -176,7 +181,8 @@ func omitLapsed(ctx context.Context, c Config, catalog store.Catalog, header bac
 	defer cancel()
 	joinErr := reader.WaitUntilReady(joinContext)
 	isYoung, err := evaluate(ctx, &reader.process, func() (bool, error) {
-		return time.Since(header.GetTime()) < getWithdrawalLifetime(header, reader.live, joinErr == nil)*3/4, nil
+		maxAge := getWithdrawalLifetime(header, reader.live, joinErr == nil) * 3 / 4
+		return maxAge > 0 && time.Since(header.GetTime()) < maxAge, nil
 	})
 	if err != nil || isYoung {
 		return 0, err

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -93,13 +95,39 @@ func TestRestoredOldProviderAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
 }
 
 func TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
-	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(10*time.Minute, 270*time.Second))
-	withdrawn, _ := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).Clone)
-	n.Run(2 * n.Config.ReannounceInterval)
-	liveCount := countLiveCopies(n, withdrawn)
+	for name, isCutOff := range map[string]bool{"connected": false, "cut off at the start": true} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(10*time.Minute, 270*time.Second))
+			withdrawn, kept := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).Clone)
+			if isCutOff {
+				n.Partition([]*simulation.Node{n.OldClient})
+				n.Run(30 * time.Second)
+				n.Heal()
+			}
+			n.Run(2 * n.Config.ReannounceInterval)
+			expectNoLiveCopy(n, withdrawn)
+			n.ExpectFound(kept, n.OldClient)
+		})
+	}
+}
+
+// v2 answers no write for 10 s.
+func TestRestoredOldProviderWritesNoWithdrawnIDToV1(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	withdrawn, _ := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).CopyFiles)
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		switch request := request.(type) {
+		case *wire.Extend:
+			return request.Context.Keyspace == simtest.NewVersion
+		case *wire.Store:
+			return request.Context.Keyspace == simtest.NewVersion
+		}
+		return false
+	})
+	hasLiveCopy := n.RunUntil(10*time.Second, func() bool { return countLiveCopies(n, withdrawn) > 0 })
 	knownbug.ExpectFailure(t, 386, func(t testing.TB) {
-		if liveCount > 0 {
-			t.Errorf("the withdrawn ids have %d live copies, expected 0", liveCount)
+		if hasLiveCopy {
+			t.Error("a withdrawn id had a live copy before its withdrawal was adopted")
 		}
 	})
 }
