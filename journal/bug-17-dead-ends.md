@@ -16,6 +16,6 @@ State: partly fixed; the rest shown impossible
 
 **Lost disks.** The lost majority can have committed, signed and acknowledged entries of which no survivor has heard: a hold, or a policy or view that only servers beyond a split have. The survivors and the reachable servers are in the same state whether that happened or not. So any rule that continues, also one that rebuilds the roster from certified views, in some run loses a confirmed command or signs a second policy with the same sequence. This was first taken to need a new network id. A [rebuild](rebuild.md) keeps the two histories apart under the same id, and assumes nothing about the end of the old one (`TestNetworkOutlivesTheLossOfMostCoordinatorDisks`).
 
-**Growth.** With the added two not started and one crashed, 2 of 5 coordinators run. Every peer demands 3 signatures once it has the revision, and accepting 2 would let a minority certify views. `TestCrashDuringGrowthCostsNoLease` shows that. The window closes only if the added ones run first. They can: with a file that lists them under the next revision, they wait, and the leader admits them after the command. The manual now gives that order, and `TestCrashDuringGrowthCostsNoLeaseIfTheAddedCoordinatorsStartFirst` crashes each of the three right after it. The command still accepts the released order.
+**Growth.** With the added two not started and one crashed, 2 of 5 coordinators run. Every peer demands 3 signatures once it has the revision, and accepting 2 would let a minority certify views. `TestCrashDuringGrowthCostsNoLease` shows that. The window closes only if the added ones run first. They can: with a file that lists them under the next revision, they wait, and the leader admits them after the command. The manual now gives that order, and `TestCrashDuringGrowthCostsNoLeaseIfTheAddedCoordinatorsStartFirst` crashes each of the three right after it. The command still accepts the released order. The leader could refuse it if it first asked the added coordinators whether they run. That was not built: it ends an order that the manual allows, and the tests of growth use that order.
 
 **The last two** follow from other promises, and were left alone. Resuming v1 writes discloses multihashes, so only an operator may do it. The brief demands a step back when measured adoption falls, and membership is open.

@@ -20,10 +20,12 @@ State: partly fixed
 | The same, with the lease kept during the first pass | `TestV1WritesResumeOnlyOnCommand` failed: the leaves of all servers were no longer simultaneous, and their handoffs timed out. The cause was not traced. |
 | The same, without a push in a downgrade while v2 is redundant | Chosen. |
 
-**Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave. The first pass can miss a write that arrives during it, and its targets may be about to leave too. A confirmed write is on 15 replicas anyway.
+**Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave. A confirmed write is on 15 replicas anyway.
 
 **Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`, `TestLeaveExpeditesTheCopiesOfTheReplicasThatStay`, `TestLeaverKeepsItsLeaseDuringItsFirstPush`.
 
 **Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects. So can servers that are too slow: with 24 servers and 35,000 records on 3 shared cores, 12 that stopped at once all exceeded 5 s, before and after the fix, and 4 became suspects in the version that kept no lease during the push. With 4,000 records, all 12 finished.
 
-**Test of what remains.** `TestWriteDuringTheFirstPushOfALeaveIsNotMissingInASplit` is expected to fail. It gets `NOT_FOUND` for a record that reaches its 3 holders at the end of the leaver's first push. A second comparison after the lease is given up, only if a write has arrived, was not tried.
+**A write during the first push** could be missed, and was then `NOT_FOUND` once its other 2 holders were cut off. The store now counts its writes. If one has arrived since the first push began, the leaver compares again after it has given up its lease, when it takes no more. That also covers a target that leaves just after it took a push. `TestWriteDuringTheFirstPushOfALeaveIsNotMissingInASplit` fails without it. Under write load, a stop has one more probe of each replica and one more comparison with 3, whose time was not measured.
+
+**What remains** is the limit above. No test shows it, and it is not known to cause a wrong answer.

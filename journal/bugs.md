@@ -418,7 +418,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [412](bug-412-three-faulty-servers.md) | three faulty servers can end a lookup or block an election | open |
 | [413](bug-413-moved-catalog-reveals-multihashes.md) | a catalog that moves to a new network reveals its multihashes | open |
 | [414](bug-414-rebuild-blocks-absence.md) | absence needs an operator after a rebuild or the replacement of all v2 servers | open |
-| [415](bug-415-ungranted-pull-is-not-logged.md) | a pull from a source without a grant ends no other server's wait | open |
+| [415](bug-415-ungranted-pull-is-not-logged.md) | a pull from a source without a grant ends no other server's wait | fixed |
 | [416](bug-416-steps-wait-without-limit.md) | a phase step can wait without limit | open |
 | [417](bug-417-coordinators-lapse-leases-under-load.md) | coordinators lapse leases at three times the production load | open |
 | [418](bug-418-slow-machines-at-scale.md) | slow machines make the main job miss its targets | open |

@@ -44,8 +44,6 @@ A provider moved its catalog from a new-only network to one with a new id. With 
 
 This one showed in the simulator only. At commit `0bf5df6`, the case `v1/restart` of `TestFailedRenewalDoesNotPostponeTheFillDeadline` failed with 10 of 32 cluster seeds: v1 lacked 26 to 144 of 1,500 ids at the deadline. The test uses seed 1, which passed, as did `v2/restart` with all 32. With seed 4 the fill paused for up to a minute at a time, and ended within 8 s after the deadline. v2 had every id throughout, and v1 became complete 6 minutes later. It is [bug 274](bug-274-retry-leaves-its-expiry-to-a-fill.md), which the same test found again and which is fixed: the case passes with all 32 seeds.
 
-A pull from a restarted source that has no grant yet counts for the puller's own verification, but is not logged for other servers. If that source is then lost and only such pullers reached it, the others wait for a waiver. Seen in the simulator, in `TestAnotherServersPullFromALostReplicaEndsTheWait` before its source waited for the grant.
-
 On a link of 125 kB/s, a bulk announce has two steady states, with median queues of 39 and 99 ms. The second arises if the initial queue never drains, probably because the throttle then measures it as jitter. In `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` a lapsed policy check drains it. With production timers no check lapses so soon, which was not tried.
 
 ## Prefix reads after a bulk announce

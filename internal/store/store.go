@@ -147,6 +147,8 @@ type Records interface {
 	IsIndexPending() bool
 	// GetFilter returns the key filter. Put merges each record's Deadline into it, in the same commit.
 	GetFilter() Filter
+	// GetPutCount returns, without blocking, a number that grows when a Put starts and when it ends.
+	GetPutCount() uint64
 	// GetQuota returns the limits that Put enforces, without blocking.
 	GetQuota() Quota
 	// IsLeaseQuotaFull reports, without blocking, whether announces have used up their part of MaxLeaseBytes.

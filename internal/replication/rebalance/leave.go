@@ -30,6 +30,8 @@ type departure struct {
 	// missingStep is what a call that times out reports.
 	missingStep string
 	calls       []*leaveCall
+	// firstPutCount is that of the store before a first push under the lease, or nil if there was none.
+	firstPutCount *uint64
 }
 
 type leaveCall struct {
@@ -92,13 +94,15 @@ func (rb *Rebalancer) startDeparture(d *departure) {
 	case d.isPermanent && rb.IsRedundant():
 		giveUpLease(true)
 	case rb.Member.IsLeased():
+		d.firstPutCount = new(rb.Records.GetPutCount())
 		rb.spreadBeforeLeave(d, false, giveUpLease)
 	default:
 		giveUpLease(false)
 	}
 }
 
-// leaveMembership has the server removed, and then hands off. isSpread means that no spreadBeforeLeave is needed.
+// leaveMembership has the server removed, and then hands off. isSpread means that no spreadBeforeLeave
+// is needed, unless a write has arrived since the first one began. That may have missed it.
 func (rb *Rebalancer) leaveMembership(d *departure, isSpread bool) {
 	isPermanent, timeout := d.isPermanent, d.timeout
 	replicate := func(done func()) {
@@ -106,11 +110,19 @@ func (rb *Rebalancer) leaveMembership(d *departure, isSpread bool) {
 			d.missingStep = missingRemovalStep
 			done()
 		}
-		if isSpread {
-			remove()
-		} else {
+		finish := func(isComplete bool) {
+			if isComplete {
+				remove()
+			} else {
+				d.missingStep = missingSpreadStep
+				rb.repeatSpreadBeforeLeave(d, remove)
+			}
+		}
+		if isSpread && d.firstPutCount != nil && *d.firstPutCount != rb.Records.GetPutCount() {
 			d.missingStep = missingSpreadStep
-			rb.repeatSpreadBeforeLeave(d, remove)
+			rb.spreadBeforeLeave(d, false, finish)
+		} else {
+			finish(isSpread)
 		}
 	}
 	d.missingStep = missingRemovalStep

@@ -61,7 +61,7 @@ func (rv *Recoverer) recordRestart(caller identity.PeerID, awaited *wire.Awaited
 // logPull adds a finished pull, begun in generation.
 func (rv *Recoverer) logPull(generation uint64, pull *reconcile.Session) {
 	log := &rv.pullLog
-	if generation != rv.Member.GetGeneration() || pull.Outcome.Source == nil || pull.Outcome.ComparedKeys.IsEmpty() {
+	if generation != rv.Member.GetGeneration() || pull.Outcome.ComparedKeys.IsEmpty() {
 		return
 	}
 	if log.generation != generation {

@@ -70,8 +70,11 @@ func (rv *Recoverer) startPull(kind pullKind, session *reconcile.Session, done f
 	q.running, session.HasPriority = append(q.running, runningPull{kind, session}), kind == pullVerification
 	session.Start(func(result reconcile.Outcome) {
 		q.running = slices.DeleteFunc(q.running, func(pull runningPull) bool { return pull.session == session })
-		if result.Source != nil && !session.IsProbe {
+		// A source without a grant cannot be fenced, but a verification counts a finished pull from it, and so may those of others.
+		if !session.IsProbe && (result.Source != nil || kind == pullVerification && result.Err == nil) {
 			rv.logPull(generation, session)
+		}
+		if result.Source != nil && !session.IsProbe {
 			rv.releasePulledSource(generation, session)
 		}
 		if done(result); len(q.waiting) > 0 {

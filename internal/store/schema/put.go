@@ -68,8 +68,13 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 // maxUpdateRangeCount bounds the serial ranges of one update without entries. Each may rewrite a row, while all other writes wait.
 const maxUpdateRangeCount = 4096
 
+// GetPutCount implements store.Records.
+func (r *Records) GetPutCount() uint64 { return r.putCount.Load() }
+
 // PutPage implements store.Records.
 func (r *Records) PutPage(writer identity.PeerID, page *store.Page) (int, error) {
+	r.putCount.Add(1)
+	defer r.putCount.Add(1)
 	if len(page.Records) > 0 || countLeadingLeases(page.Leases) == len(page.Leases) {
 		return r.putAtomically(writer, page)
 	}

@@ -24,6 +24,8 @@ type Records struct {
 	indexed                     indexedDatabase
 	decodedLeases, packedLeases digestCache
 	rankings                    rankingCache
+	// putCount is as in GetPutCount.
+	putCount atomic.Uint64
 	// partMutex lets one part of a divided Put at a time compete with the other writes.
 	partMutex sync.Mutex
 	// expireMutex lets one Expire at a time reset earliestExpiry.

@@ -114,3 +114,30 @@ func TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled(t *testi
 	result := n.OldClient.Find(n.NewContents(1)[0])
 	knownbug.ExpectFailure(t, 149, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.NotFound) })
 }
+
+// All servers restart. One answers two of the others before its grant, and is then lost for good.
+func TestPullFromASourceWithoutAGrantEndsTheWaitOfOthers(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 0, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	servers, content := n.GetServers(), n.NewContents(1)[0]
+	lost, pullers := servers[0], servers[1:3]
+	n.Plant(content, []*simulation.Node{lost})
+	simtest.Crash(servers...)
+	simtest.Start(servers...)
+	for _, node := range n.Coordinators {
+		node.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if caller.ID != lost.Key.ID() {
+				node.Coordinator.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	simtest.InterceptRequests(servers[:1], func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isReconcile := request.(*wire.Reconcile)
+		return isReconcile && !slices.ContainsFunc(pullers, func(puller *simulation.Node) bool { return puller.Key.ID() == caller.ID })
+	})
+	n.Run(n.Config.MembershipLease)
+	lost.Crash()
+	n.Run(10 * n.Config.MembershipLease)
+	n.ExpectOutcome(n.OldClient, content, lookup.Found)
+	n.ExpectOutcome(n.OldClient, n.NewIntendedContent(), lookup.NotFound)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -86,4 +87,30 @@ func TestLeaverKeepsItsLeaseDuringItsFirstPush(t *testing.T) {
 	if !n.RunUntil(time.Minute, member.HasLeft) {
 		t.Error("the server has not left")
 	}
+}
+
+// The record reaches its 3 holders just before the leaver's push ends. The other two are then cut off.
+func TestWriteDuringTheFirstPushOfALeaveIsNotMissingInASplit(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	content := n.NewContents(1)[0]
+	replicas := n.GetReplicas(simtest.OldVersion, content)
+	holders := replicas[len(replicas)-3:]
+	leaver, pushCount := holders[2], 0
+	n.Plant(n.NewContents(1)[0], []*simulation.Node{leaver})
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isStore := message.(*wire.Store); isStore && from == leaver.Endpoint {
+			pushCount++
+		}
+	}
+	for _, node := range n.Coordinators {
+		crashAtLeave(node, leaver)
+	}
+	leaver.Stop(func(error) {})
+	if !n.RunUntil(n.Config.MembershipLease, func() bool { return pushCount >= 3 }) || !leaver.Peer.GetHolder(simtest.OldVersion).Member.IsLeased() {
+		t.Fatal("the leaver has not pushed to 3 replicas while it had its lease")
+	}
+	n.Plant(content, holders)
+	n.Partition(holders[:2])
+	prepareMissCheck(n, content)(t)
 }

@@ -1,12 +1,9 @@
 package recovery_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -68,58 +65,4 @@ func TestFloodOfAnonymousIntentsCostsNoProofOfAbsence(t *testing.T) {
 	}
 	result := n.OldClient.Find(absent[0])
 	knownbug.ExpectFailure(t, 410, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.NotFound) })
-}
-
-// The record reaches its 3 holders just before the leaver's push ends. The other two are then cut off.
-func TestWriteDuringTheFirstPushOfALeaveIsNotMissingInASplit(t *testing.T) {
-	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
-	n.Run(2 * n.Config.MembershipLease)
-	content := n.NewContents(1)[0]
-	replicas := n.GetReplicas(simtest.OldVersion, content)
-	holders := replicas[len(replicas)-3:]
-	leaver, pushCount := holders[2], 0
-	n.Plant(n.NewContents(1)[0], []*simulation.Node{leaver})
-	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isStore := message.(*wire.Store); isStore && from == leaver.Endpoint {
-			pushCount++
-		}
-	}
-	for _, node := range n.Coordinators {
-		crashAtLeave(node, leaver)
-	}
-	leaver.Stop(func(error) {})
-	if !n.RunUntil(n.Config.MembershipLease, func() bool { return pushCount >= 3 }) || !leaver.Peer.GetHolder(simtest.OldVersion).Member.IsLeased() {
-		t.Fatal("the leaver has not pushed to 3 replicas while it had its lease")
-	}
-	n.Plant(content, holders)
-	n.Partition(holders[:2])
-	knownbug.ExpectFailure(t, 284, prepareMissCheck(n, content))
-}
-
-// All servers restart. One answers two of the others before its grant, and is then lost for good.
-func TestPullFromASourceWithoutAGrantEndsTheWaitOfOthers(t *testing.T) {
-	n := simtest.NewNetwork(t, 12, 0, simtest.DisableTimedRepair)
-	n.Run(2 * n.Config.MembershipLease)
-	servers, content := n.GetServers(), n.NewContents(1)[0]
-	lost, pullers := servers[0], servers[1:3]
-	n.Plant(content, []*simulation.Node{lost})
-	simtest.Crash(servers...)
-	simtest.Start(servers...)
-	for _, node := range n.Coordinators {
-		node.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-			if caller.ID != lost.Key.ID() {
-				node.Coordinator.HandleRequest(caller, request, send)
-			}
-		}))
-	}
-	simtest.InterceptRequests(servers[:1], func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
-		_, isReconcile := request.(*wire.Reconcile)
-		return isReconcile && !slices.ContainsFunc(pullers, func(puller *simulation.Node) bool { return puller.Key.ID() == caller.ID })
-	})
-	n.Run(n.Config.MembershipLease)
-	lost.Crash()
-	n.Run(10 * n.Config.MembershipLease)
-	n.ExpectOutcome(n.OldClient, content, lookup.Found)
-	result := n.OldClient.Find(n.NewIntendedContent())
-	knownbug.ExpectFailure(t, 415, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.NotFound) })
 }
