@@ -429,3 +429,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [423](bug-423-lab-passes-unjudged-runs.md) | the lab prints PASS for runs that it has not fully judged | open |
 | [424](bug-424-lab-crashes-skip-verification.md) | crashes in the lab no longer exercise verification | open |
 | [425](bug-425-weak-tests.md) | some tests are weaker than they look | open |
+| [427](bug-427-kept-id-counts-as-withdrawn.md) | a withdrawal from a group counted a queued id that another group keeps | fixed |
+| [428](bug-428-backup-of-a-restored-catalog-counts-as-young.md) | a backup of a restored catalog counted as young before its withdrawals were adopted | fixed |

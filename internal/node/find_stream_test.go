@@ -53,7 +53,10 @@ func TestEachOfManyConcurrentFindStreamsAnswersEveryID(t *testing.T) {
 			if index+1 < streamCount {
 				runStream(index + 1)
 			}
-			for number := 0; number < idCount && yield(nodetest.NewCID(fmt.Sprint(number)), nil); number++ {
+			for number := range idCount {
+				if !yield(nodetest.NewCID(fmt.Sprint(number)), nil) {
+					return
+				}
 			}
 		}, lookup.Options{Timeout: time.Second}, func(result node.StreamedResult) { indexes[result.Index] = true })
 		if len(indexes) != idCount || err != nil {
