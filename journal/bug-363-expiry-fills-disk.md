@@ -14,4 +14,4 @@ Pausing alone keeps the server ready, but never frees the space. Ranges alone do
 
 **Tests.** `TestMassExpiryFreesANearlyFullDisk` and `TestExpiryThatNoMergeCanFollowLeavesSpaceForWrites` fail without the fix. The first passed without it at first, because its set-up counted tables that a merge was about to delete.
 
-**Cost.** One `statfs` for each update that deletes 64 entries, and on a nearly full disk one seek an entry. Expired entries that are waiting for space still count against `max_entries`, and the log says so at each repair.
+**Cost.** One `statfs` for each update that deletes 64 entries, and on a nearly full disk one seek an entry. A tester found that the merge needs about twice the live data free. With less, the space stays allocated, and new announces can still fill the disk. Expired entries that are waiting for space still count against `max_entries`, and the log says so at each repair.

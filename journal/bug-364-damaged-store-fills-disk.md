@@ -18,4 +18,4 @@ State: fixed
 
 **Tests.** `TestSalvageMovesRecordsInsteadOfDoublingThem` and `TestInterruptedSalvageLosesNoRecordWithdrawalOrDeadline` fail without the fix. The second fails each write of a salvage in turn, and then loses power.
 
-**Cost.** The start after damage rewrites the store and has all its leases in memory. The server is silent meanwhile. A table whose index or footer is corrupt is kept, but not read.
+**Cost.** The start after damage rewrites the store and has all its leases in memory. The server is silent meanwhile: a tester measured 3.8 to 4.0 s for 500,000 entries, against 0.3 s for an intact store, with no CPU time stolen. It worked with 20% of that size free, and not with 10%, which was 7 MB. A bad block among the leases loses all entries of those leases. A table whose index or footer is corrupt is kept, but not read.

@@ -71,3 +71,7 @@ Reads of one key and first contacts differed by under a fifth in the first round
 - The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
 - A server that has too few sources may report only "copying the records of its ranges", without a remedy.
 - A server that `load.py` stopped with SIGTERM once ended by that signal instead of exiting.
+
+## Unreadable directories
+
+A store whose directory or `MARKER` was unreadable blocked every start. The tester's loop device returned `ENOMEM` there, so it is not known what `EIO` does.

@@ -959,3 +959,6 @@ The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 
 | `TestReportCountsTheBackgroundIDsWithoutAResult` | It required that no rate counts unfinished ids. It now requires that they count as not `STORED`, and that the run fails. Not reviewed. |
 | `TestMachinesRunTheirSharesOfOneScenario`, `machines-smoke.json` | The scenario gains a target and a limit of pacing, and the test requires that both reach the checker. Not reviewed. |
 | Every scenario with crashes of servers | Half of them are power losses ([bug 424](bug-424-lab-crashes-skip-verification.md)). Not reviewed. |
+## Verdicts on the tests of filters and renewals
+
+A model that had not written them found the replacements of `TestSuccessorsInheritTheMarkOfAFullFilter`, `TestHistoryOnFollower` and the case of one survivor justified, and the exemption of extensions from `TestDecodeRejectsMalformedMessages` necessary, but each looser than it had to be. So the first now asserts that successors pull, `TestHistoryOfAFullReplicaSetEndsAtTheHorizon` has the former refusal, one survivor must end `UNAVAILABLE`, and only the cut just before an extension is exempt.

@@ -177,6 +177,17 @@ func TestFollowerSignsOnlyAppliedState(t *testing.T) {
 	assertFailure(t, err, wire.FailureForbidden)
 }
 
+func TestHistoryOfAFullReplicaSetEndsAtTheHorizon(t *testing.T) {
+	c := newCluster(t, 3, 21)
+	c.world.Run(2 * c.network.RenewInterval)
+	past := c.servers[1].view
+	_, err := c.servers[0].leave(false)
+	assertNoError(t, err)
+	c.world.Run(c.network.GetHorizon() * 5 / 4)
+	_, err = callOne[*wire.History](c.servers[1], c.getFollowerIndex(1), &wire.GetHistory{Keyspace: 1, Epoch: past.Epoch})
+	assertFailure(t, err, wire.FailureRefused)
+}
+
 func TestHistoryOnFollower(t *testing.T) {
 	c := newCluster(t, 3, 10)
 	c.world.Run(2 * c.network.RenewInterval)

@@ -207,7 +207,7 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 }
 
-// removeExtensions leaves a message of which no prefix is a valid one.
+// removeExtensions leaves the only prefix of a message that is a valid one.
 func removeExtensions(message Message) {
 	switch message := message.(type) {
 	case *Grant:
@@ -222,10 +222,12 @@ func removeExtensions(message Message) {
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
-		removeExtensions(message)
 		encoded := Encode(message)
+		removeExtensions(message)
 		for length := range encoded {
-			inputs = append(inputs, encoded[:length])
+			if length != len(Encode(message)) {
+				inputs = append(inputs, encoded[:length])
+			}
 		}
 		inputs = append(inputs, append(encoded, 0))
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -128,4 +129,35 @@ func TestCatalogWithABadBlockCanBeSalvaged(t *testing.T) {
 		t.Fatal("the catalog was not salvaged")
 	}
 	requireSalvagedItems(t, directory)
+}
+
+func TestTruncatedTableOfARunningStoreIsDamage(t *testing.T) {
+	t.Parallel()
+	directory := writeFlushedStore(t, 60_000) // more than the cache holds
+	records, err := RecoverRecords(vfs.Default, directory, v2.Scheme{}, store.Quota{}, func(damage error) { t.Error(damage) })
+	storetest.RequireNoError(t, err)
+	defer records.Close()
+	for _, path := range listFiles(t, directory, "*.sst") {
+		storetest.RequireNoError(t, os.Truncate(path, 100))
+	}
+	err = records.Scan(record.Range{}, 0, func(*record.Record) bool { return true })
+	select {
+	case <-records.Damaged():
+	case <-time.After(time.Minute):
+		t.Errorf("the store reports no damage after the error %v", err)
+	}
+}
+
+func TestCorruptStateIsFoundByTheFirstStart(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "records")
+	records, err := OpenRecords(directory, v2.Scheme{}, store.Quota{})
+	storetest.RequireNoError(t, err)
+	state := make([]byte, 20_000) // in a table of its own, which is the largest
+	_, err = rand.Read(state)
+	storetest.RequireNoError(t, errors.Join(err, putBatch(records, 0, 0), records.database.current.pebble.Flush()))
+	storetest.RequireNoError(t, errors.Join(records.SaveState(state), records.database.current.pebble.Flush(), records.Close()))
+	editFile(t, filepath.Join(directory, newBadBlockFS(t, directory).file.Name()), flipMiddleBit)
+	if state, count, damage, err := recoverAndRead(directory); err != nil || damage == nil || state != nil || count != batchSize {
+		t.Errorf("the store has %d records and %d bytes of state, with damage %v and error %v", count, len(state), damage, err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -121,8 +122,8 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 	}
 	options := newOptions(config.fileSystem, d.failure, d.watermark, config.tune)
 	options.EventListener.BackgroundError = func(err error) {
-		if d.failure.get() == nil && isReadError(err) {
-			go d.checkBadBlock(err) // Pebble holds its lock
+		if d.failure.get() == nil {
+			go d.checkDamage(err) // Pebble holds its lock
 		}
 		d.failure.set(err)
 	}
@@ -190,13 +191,17 @@ func (d *database) runTransaction(run func() error) error {
 	d.mutex.Unlock()
 	defer d.transactions.Done()
 	err := run()
-	d.checkBadBlock(err)
+	if err != nil && d.failure.get() == nil {
+		d.checkDamage(err)
+	}
 	return d.describeError(err)
 }
 
-// checkBadBlock fails the database as corrupt if err is that of a bad block.
-func (d *database) checkBadBlock(err error) {
-	if d.config.onCorruption != nil && isReadError(err) && isBadBlock(d.config.fileSystem, err) {
+// checkDamage fails the database as corrupt if err shows a corrupt or short file, or a bad block. Pebble
+// reports only some of those. err must precede any other failure, after which tables are discarded.
+func (d *database) checkDamage(err error) {
+	isShort := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if d.config.onCorruption != nil && (isShort || pebble.IsCorruptionError(err) || isBadBlock(d.config.fileSystem, err)) {
 		d.failure.set(fmt.Errorf("%w: %w", ErrDamaged, err))
 		d.watermark.markCorrupt()
 	}

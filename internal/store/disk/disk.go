@@ -108,6 +108,9 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 		return nil, errors.Join(err, database.Close())
 	}
 	records, err := schema.OpenUnindexedRecords(database, quota)
+	if err == nil {
+		_, err = records.LoadState() // its damage must show here, where it can be repaired
+	}
 	ctx, stopBuild := context.WithCancel(context.Background())
 	switch {
 	case err != nil:

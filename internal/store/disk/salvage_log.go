@@ -46,9 +46,15 @@ func parseChunk(data []byte) (chunkType byte, payload []byte, size int) {
 // parseLog returns the batches of a log, and reports whether it has skipped anything but padding.
 // Of a batch with an invalid chunk it returns the part before that.
 func parseLog(data []byte) (batches [][]byte, isDamaged bool) {
-	isOpen := false
+	isOpen, zeroCount := false, 0
 	for len(data) > 0 {
 		chunkType, payload, size := parseChunk(data)
+		if chunkType != 0 && zeroCount >= chunkHeaderSize { // padding is shorter than a header
+			isDamaged, isOpen = true, false
+		}
+		if zeroCount++; chunkType != 0 || data[0] != 0 {
+			zeroCount = 0
+		}
 		switch {
 		case chunkType == 0 && len(data) == shortHeaderSize && data[chunkTypeOffset] == fullChunk-shortTypeOffset:
 			return batches, isDamaged || isOpen

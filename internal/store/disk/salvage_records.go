@@ -16,7 +16,7 @@ import (
 )
 
 // salvageRecords moves the readable records of the directory with salvagingSuffix, if it exists, to the store of
-// config. It deletes a file only once that store has all of it, so it needs little space and can be interrupted.
+// config. It deletes a file only once that store has all its entries that still have a lease, so it needs little space and can be interrupted.
 // Files with damage end in the directory with damagedSuffix.
 func salvageRecords(config databaseConfig, scheme record.Scheme, onDamage func(error)) error {
 	source := config

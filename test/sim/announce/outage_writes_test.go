@@ -66,6 +66,10 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 						n.ExpectFound(provided[:2], provider)
 					}
 				}
+				if survivorCount < quorum.MinHolderCount {
+					n.Run(n.Config.RecordLifetime)
+					n.ExpectOutcome(n.NewClient, contents[n.NewClient][0], lookup.Unavailable)
+				}
 			})
 		}
 	}

@@ -114,8 +114,15 @@ func TestFullFiltersGiveSuccessorsNoCoverage(t *testing.T) {
 	}
 	simtest.Crash(holders...)
 	n.Run(3 * n.Config.MembershipLease)
-	n.AddClosestServers(content, 20)
+	deadline := keyfilter.Entry{Fingerprint: getFingerprint(content) ^ 1<<20, Expiry: n.Config.GetIntentExpiry(n.Now()), Deadline: n.Config.GetIntentExpiry(n.Now())}
+	mergeFilters(n, n.GetServers(), deadline)
+	successors := n.AddClosestServers(content, 20)
 	expectNeverMissing(n, content, 80*time.Second)
+	if !slices.ContainsFunc(successors, func(successor *simulation.Node) bool {
+		return getFilter(successor).Get(deadline.Fingerprint) == deadline
+	}) {
+		t.Error("no successor has pulled the deadlines of the full filters")
+	}
 }
 
 func TestFiltersAreCopiedWhereAQuotaRefusesTheRecords(t *testing.T) {
