@@ -13,8 +13,8 @@ State: fixed
 - The limit of a subnet applies only once half of the table is in use, so counts are exact up to 32,768 clients at one server.
 - Clients without a session count by the rate of their heartbeats, for each subnet and version, and as at least one. `blockers` lists them with the release `unknown`.
 - A weight is rounded once for each subnet and version, and never to 0. The coordinators round no fraction toward a step.
-- Missing clients keep their part of the cap for their retention. [The options](census-retention.md#the-cap-of-a-subnet) for that are in a separate entry.
+- The coordinators assume that the weight of missing clients has been taken over. A first fix in the servers caused bugs [437](bug-437-restart-forgets-the-shared-cap.md) and [438](bug-438-departed-clients-dilute-a-subnet.md).
 
-**Tests.** `TestLateClientsOfALargeSubnetCountByVersion`, `TestOverflowOfManySubnetsIsBounded`, `TestMissingClientsKeepTheirPartOfTheCap` and `TestOneOldClientAmongManyOfItsSubnetCountsByItsWeight`. The reproduction on real processes passes.
+**Tests.** `TestLateClientsOfALargeSubnetCountByVersion`, `TestOverflowOfManySubnetsIsBounded`, `TestCutOffClientsOfACappedSubnetCountAfterServersRestart` and `TestOneOldClientAmongManyOfItsSubnetCountsByItsWeight`. The reproduction on real processes passes.
 
-**Cost.** One subnet can now occupy half of the table, about 5 MB by the table's own estimate. Beyond a limit, counts are estimates that follow a change within three heartbeats, a rotating identity counts like a steady one, and no providers are listed. A subnet whose clients have left weighs less than its cap until their retention ends.
+**Cost.** One subnet can now occupy half of the table, about 5 MB by the table's own estimate. Beyond a limit, counts are estimates that follow a change within three heartbeats, a rotating identity counts like a steady one, and no providers are listed.

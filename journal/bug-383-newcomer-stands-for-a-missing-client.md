@@ -8,7 +8,7 @@ State: open
 
 **Cause.** Servers report counts, so the coordinators retain the most clients that were counted at one time. They cannot tell a newcomer from the missing client's return.
 
-Weights in a capped subnet have a related error. They are retained as whole clients, and the weight of each client rises when an earlier peak of its subnet expires. With 20 clients, a cap of 12 and random cuts, a bound was off by up to 2 points in 8 of 300 histories. That is no limit on the error.
+Weights in a capped subnet have a related error. They are retained as whole clients, and a missing client's true weight rises if others then leave its subnet. With 20 clients, a cap of 12 and random cuts, a bound was off by up to 2.9 points in 20 of 100 histories. That is no limit on the error: by calculation, 30 upgraded and 10 cut-off old clients still read as 75% after 15 upgraded ones have left, instead of 60%.
 
 **What was considered.** Neither was built.
 

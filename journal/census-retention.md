@@ -19,6 +19,8 @@ The clients of a subnet share its cap, so one's weight depends on the others, wh
 |---|---|
 | The online clients | By calculation, 32 upgraded clients and 20 cut-off old ones read as 72%, above the gate, instead of 62%. |
 | Each version's online clients, and the other's retained ones | The first attempt. It was right for a cut, but departed upgraded clients then diluted only the old ones: a random history read 45.2% at a true 41.2%, without any cut. |
-| **The retained clients of both versions** | One scale for the whole subnet. Without cuts, 300 random histories stayed within 0.1 points of the bound. With cuts, [an error remains](bug-383-newcomer-stands-for-a-missing-client.md). |
+| The retained clients of both versions | The second attempt. It was right for one subnet, but [a restarted server](bug-437-restart-forgets-the-shared-cap.md) had forgotten them, and [departed clients](bug-438-departed-clients-dilute-a-subnet.md) lowered a subnet's weight among others. With cuts, a bound was off in 14 of 100 random histories of one subnet, by up to 1.9 points. |
+| Two reports, one for each direction of a step | Not built. It needs a new message format, and a restart would still forget. |
+| **The online clients, and the coordinators add no missing weight to the total** | Servers keep no state, and may be of any release. With cuts, [an error remains](bug-383-newcomer-stands-for-a-missing-client.md) in 20 of the same 100 histories, of up to 2.9 points. |
 
 The coordinators still round a weight with a fraction above a sixth to whole clients, against a step. In a network whose clients are all in one capped subnet, that can delay a step by up to one client's weight, an eighth at the default cap.

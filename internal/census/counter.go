@@ -48,12 +48,11 @@ type Counter struct {
 	subnetSizes   map[netip.Prefix]int
 	nextSweepTime time.Duration
 	overflow      overflow
-	peaks         subnetPeaks
 }
 
 // NewCounter returns a Counter without clients.
 func NewCounter(parameters *config.Parameters) *Counter {
-	return &Counter{parameters: parameters, sessions: map[identity.PeerID]*session{}, subnetSizes: map[netip.Prefix]int{}, peaks: subnetPeaks{}}
+	return &Counter{parameters: parameters, sessions: map[identity.PeerID]*session{}, subnetSizes: map[netip.Prefix]int{}}
 }
 
 // getSampleTime returns the instant that a report at now describes. The delay
@@ -115,18 +114,15 @@ func (c *Counter) GetReport(now time.Duration) Report {
 			lookupRates[class] += s.lookupRate
 		}
 	}
-	populations := map[netip.Prefix]population{}
+	onlineCounts := map[netip.Prefix]uint64{}
 	for class, clientCount := range clientCounts {
-		p := populations[class.subnet]
-		p[getGeneration(class.version)] += clientCount
-		populations[class.subnet] = p
+		onlineCounts[class.subnet] += clientCount
 	}
-	c.peaks.recordPopulations(c.parameters, populations, now)
 	var counts [keyspace.MaxVersion + 1]Count
 	for class, clientCount := range clientCounts {
 		scale := 1.0
 		if limit := c.parameters.MaxClientsPerSubnet; limit > 0 {
-			scale = min(1, float64(limit)/float64(c.peaks.countSharers(class.subnet, populations[class.subnet])))
+			scale = min(1, float64(limit)/float64(onlineCounts[class.subnet]))
 		}
 		count := &counts[class.version]
 		count.Version = class.version

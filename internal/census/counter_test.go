@@ -185,24 +185,3 @@ func TestOverflowOfManySubnetsIsBounded(t *testing.T) {
 		t.Errorf("%d classes have %d heartbeats, expected at most %d with %d", len(o.windows[0]), heartbeatCount, maxOverflowClassCount+1, subnetCount)
 	}
 }
-
-func TestMissingClientsKeepTheirPartOfTheCap(t *testing.T) {
-	for _, test := range []struct {
-		oldCount, newCount, retainedRoundCount int
-		retained                               Count
-	}{{0, 30, 20, Count{Version: 2, Clients: 6 * ClientWeight}}, {10, 0, 10, Count{Version: 1, Clients: 2 * ClientWeight}}} {
-		counter := NewCounter(&config.Parameters{HeartbeatInterval: interval, MaxClientsPerSubnet: 8, WriteGrace: 10 * interval, ClientRetention: 20 * interval})
-		var report Report
-		runRounds := func(start, count, oldCount, newCount int) {
-			for round := start; round < start+count; round++ {
-				recordPopulation(counter, time.Duration(round)*interval, oldCount, newCount)
-				report = counter.GetReport(time.Duration(round) * interval)
-			}
-		}
-		runRounds(0, 3, 10, 30)
-		runRounds(3, test.retainedRoundCount, test.oldCount, test.newCount)
-		expectReport(t, report, test.retained)
-		runRounds(3+test.retainedRoundCount, 3, test.oldCount, test.newCount)
-		expectReport(t, report, Count{Version: test.retained.Version, Clients: 8 * ClientWeight})
-	}
-}

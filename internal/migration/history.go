@@ -101,10 +101,15 @@ func (h *peerHistory) removeDensestSnapshot() {
 }
 
 // getShareRange returns the share of current if only the missing old peers still run, and if only the missing new ones do.
-func (h *peerHistory) getShareRange(current tally) (low, high float64) {
+// isCapped means that the others of a missing peer's subnet may have taken over its weight, so that it adds nothing to the total.
+func (h *peerHistory) getShareRange(current tally, isCapped bool) (low, high float64) {
 	retained := current
 	for _, s := range h.snapshots {
 		retained = retained.merge(s.peers)
 	}
-	return tally{old: retained.old, new: current.new}.getShare(), tally{old: current.old, new: retained.new}.getShare()
+	lowTally, highTally := tally{old: retained.old, new: current.new}, tally{old: current.old, new: retained.new}
+	if isCapped {
+		lowTally, highTally = lowTally.add(tally{new: current.old - retained.old}), highTally.add(tally{old: current.new - retained.new})
+	}
+	return lowTally.getShare(), highTally.getShare()
 }

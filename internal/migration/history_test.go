@@ -24,7 +24,7 @@ func TestHistoryShareRange(t *testing.T) {
 		for _, peers := range append([]tally{steady, steady, steady, steady, steady}, test.readings...) {
 			history.addReading(peers, time.Second, time.Minute)
 		}
-		if low, high := history.getShareRange(test.readings[len(test.readings)-1]); low != test.low || high != test.high {
+		if low, high := history.getShareRange(test.readings[len(test.readings)-1], false); low != test.low || high != test.high {
 			t.Errorf("%s: the range is %v to %v, expected %v to %v", test.name, low, high, test.low, test.high)
 		}
 	}
@@ -39,7 +39,7 @@ func TestHistoryFollowsAChangedRetention(t *testing.T) {
 				history.addReading(tally{old: 1, new: 3}, time.Second, time.Duration(retentions[min(index/(2*retentions[0]), 1)])*time.Second)
 			}
 			var silence time.Duration
-			for low := 0.0; low < 1; low, _ = history.getShareRange(tally{new: 3}) {
+			for low := 0.0; low < 1; low, _ = history.getShareRange(tally{new: 3}, false) {
 				history.addReading(tally{new: 3}, time.Second, retention)
 				silence += time.Second
 			}

@@ -104,12 +104,13 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 		}
 	}
 	r.clients = estimateClients(samples)
-	r.low.client, _ = s.lowClientHistory.getShareRange(r.clients.getLow())
-	_, r.high.client = s.highClientHistory.getShareRange(r.clients.getHigh())
+	isCapped := parameters.MaxClientsPerSubnet > 0
+	r.low.client, _ = s.lowClientHistory.getShareRange(r.clients.getLow(), isCapped)
+	_, r.high.client = s.highClientHistory.getShareRange(r.clients.getHigh(), isCapped)
 	r.low.server, r.high.server = r.servers.getShare(r.servers.upgraded), r.servers.getShare(r.servers.getMaxNewCount())
 	if r.servers.reporting > 0 {
 		software := r.servers.getSoftwareTally()
-		low, high := s.serverHistory.getShareRange(software)
+		low, high := s.serverHistory.getShareRange(software, false)
 		low *= float64(r.servers.upgraded) / max(software.new, 1) // joining servers count as old
 		r.low.server, r.high.server = min(r.low.server, low), max(r.high.server, high)
 	}

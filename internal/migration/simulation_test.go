@@ -40,6 +40,8 @@ type simulatedPeer struct {
 	id       identity.PeerID
 	position keyspace.Position
 	version  keyspace.Version
+	// subnetIndex selects the /24 of a client.
+	subnetIndex byte
 	// isOffline means stopped, or cut off from the coordinators' side.
 	isOffline bool
 	// restartTime is when a restart ends, and sendTime when the next message is due.
@@ -146,7 +148,7 @@ func selectClosest(servers []*simulatedPeer, position keyspace.Position, isEligi
 
 func (s *simulation) sendHeartbeat(client *simulatedPeer) {
 	for _, server := range selectClosest(s.servers, client.position, s.isRunning) {
-		server.counter.Record(s.now, client.id, netip.IPv6Loopback(), client.version, uint64(client.version))
+		server.counter.Record(s.now, client.id, netip.AddrFrom4([4]byte{10, 0, client.subnetIndex, 1}), client.version, uint64(client.version))
 	}
 }
 
