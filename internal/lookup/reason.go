@@ -54,6 +54,9 @@ func (l *lookup) describeUnavailable() string {
 		return l.shedReason
 	case !l.hasReply && l.cancelPolicyWait != nil && l.Router.IsConnected():
 		return "servers answer, but this peer cannot verify their policy: " + connectionRemedy
+	case !l.hasReply && l.Router.IsConnected(): // it has asked only a few servers near the key
+		return fmt.Sprintf("no server answered within %v: the key's replicas may have stopped, so retry in %v. If that fails too, %s",
+			(l.queueTime + l.options.Timeout).Round(time.Millisecond), l.Router.Network.MembershipLease, connectionRemedy)
 	case !l.hasReply:
 		return fmt.Sprintf("no server answered within %v: %s", (l.queueTime + l.options.Timeout).Round(time.Millisecond), connectionRemedy)
 	case l.isRefused():

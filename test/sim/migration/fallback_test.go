@@ -147,6 +147,16 @@ func TestUnavailableNamesItsCauseAndTheRemedy(t *testing.T) {
 	expectReason(n, n.OldClient, absent, "16 of the key's 20 earlier replicas are lost", "wayfern membership waive")
 }
 
+func TestUnavailableNamesTheReplicasIfNoneThatWasAskedAnswers(t *testing.T) {
+	n := simtest.NewNetwork(t, 40, 0)
+	n.Observe = func(from, to identity.Endpoint, _ wire.Message, _ []byte) {
+		if from == n.OldClient.Endpoint {
+			simtest.Crash(slices.DeleteFunc(n.GetRunning(config.RoleServer), func(server *simulation.Node) bool { return server.Endpoint != to })...)
+		}
+	}
+	expectReason(n, n.OldClient, n.NewContents(1)[0], "no server answered", "replicas may have stopped", "retry in 3s")
+}
+
 func TestOldReaderGetsTheCauseFromItsBridges(t *testing.T) {
 	n := simtest.NewNetwork(t, 22, 22)
 	n.MoveToNewOnly()
