@@ -896,11 +896,12 @@ The verdicts are those of a model that did not write the changes.
 
 | Test | Change | Independent verdict |
 |---|---|---|
-| The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Not reviewed. |
-| `TestFullTableKeepsItsClients` | It expected that clients beyond a limit count for nothing, which is [bug 341](bug-341-full-subnet-hides-old-clients.md). It still requires a bounded table and the first client's full weight, now from another subnet than the flood, and that the flood weighs only its cap. | Not reviewed. |
-| `TestHistoryShareRange` | An upgraded client that had stopped still raised the lower bound to 80%, which is [bug 344](bug-344-departed-peers-open-a-gate.md). The case expects 75%. | Not reviewed; stricter. |
-| The lab's monitor and `lab/probe` | They skipped a status with any unenforced keyspace. Since [bug 350](bug-350-status-requires-a-dropped-keyspace.md) that would skip a policy whose successor drops one, so they skip only an added one. | Not reviewed. |
-| `TestUnavailableNamesItsCauseAndTheRemedy` | The 16 replicas that crash now exclude the one that the reader asks first. Its timeouts and assertions are the same. Before, it needed one of the 4 survivors among the 7 that the reader asks within 2 s. That failed for 2 of 16 seeds both before and after the fix of [bug 382](bug-382-outdated-routes-cost-leases.md), which made its own seed one of them. In that case the reason still says that no server answered, and names the reader's connection. | Not reviewed. |
+| The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Accepted. Eight servers must share some of 3 prekeys. It still fails with the client of `6739bd8b`, and finds 0 of 12 pairs with the fix. Equivalent keys are left to the unit test, as before. |
+| `TestFullTableKeepsItsClients` | It expected that clients beyond a limit count for nothing, which is [bug 341](bug-341-full-subnet-hides-old-clients.md). It still requires a bounded table and the first client's full weight, now from another subnet than the flood, and that the flood weighs only its cap. | Accepted. `TestLateClientsOfALargeSubnetCountByVersion` has the first client's own subnet, and the flood's weight without a cap. |
+| `TestHistoryShareRange` | An upgraded client that had stopped still raised the lower bound to 80%, which is [bug 344](bug-344-departed-peers-open-a-gate.md). The case expects 75%. | Accepted; stricter. |
+| `TestMissingClientsKeepTheirPartOfTheCap` | Removed with the servers' peaks ([bug 437](bug-437-restart-forgets-the-shared-cap.md)). `TestCutOffClientsOfACappedSubnetCountAfterServersRestart` requires the same two cuts to move no bound, before and after restarts. | Not reviewed. |
+| The lab's monitor and `lab/probe` | They skipped a status with any unenforced keyspace. Since [bug 350](bug-350-status-requires-a-dropped-keyspace.md) that would skip a policy whose successor drops one, so they skip only an added one. | Accepted, by reading. They record what they did before, except a policy that adds a keyspace which its successor drops before a poll has seen it. |
+| `TestUnavailableNamesItsCauseAndTheRemedy` | The 16 replicas that crash now exclude the one that the reader asks first. Its timeouts and assertions are the same. Before, it needed one of the 4 survivors among the 7 that the reader asks within 2 s. That failed for 2 of 16 seeds both before and after the fix of [bug 382](bug-382-outdated-routes-cost-leases.md), which made its own seed one of them. In that case the reason still says that no server answered, and names the reader's connection. | Weaker, since it avoided a misleading reason. Repaired: a connected reader now names the replicas too, which `TestUnavailableNamesTheReplicasIfNoneThatWasAskedAnswers` requires. |
 
 ## A full filter is no source
 
@@ -936,12 +937,13 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 
 ## Known issues in the README
 
-| Test | Change |
-|---|---|
-| `TestKnownIssuesListEveryBugWhoseTestIsExpectedToFail` | It reads the README's section, and also finds markers whose first argument is a field. |
-| `TestGuaranteesAndKnownIssuesNameExistingTests` | It reads the journal entries that the README links, since those now name the tests. |
-| `TestReadmeHasAtMostTenLimits` | Renamed. The page whose link it required is gone, and `TestKnownIssuesAreTheBugsThatAreNotFixed` checks the section that replaces it. |
-| `TestShortStallInASplitCostsNoLookupOfAReachableRegion` | It keeps its cases, and gains a stall of 1 s. |
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestKnownIssuesListEveryBugWhoseTestIsExpectedToFail` | It reads the README's section, and also finds markers whose first argument is a field. | Accepted; stricter. Its pattern matches every marker. |
+| `TestGuaranteesAndKnownIssuesNameExistingTests` | It reads the journal entries that the README links, since those now name the tests. | Accepted. An empty list fails `TestKnownIssuesAreTheBugsThatAreNotFixed`. |
+| `TestReadmeHasAtMostTenLimits` | Renamed. The page whose link it required is gone, and `TestKnownIssuesAreTheBugsThatAreNotFixed` checks the section that replaces it. | Accepted; the limit is the same. |
+| `TestShortStallInASplitCostsNoLookupOfAReachableRegion` | It keeps its cases, and gains a stall of 1 s. | Accepted; stricter. The new names change no seed. |
+
 ## Certificates after a revocation
 
 `TestRevocationExpelsServersUntilTheyHaveALaterCertificate` and `TestRunningServerIsRevokedAndCertifiedAgain` wait for `clock_tolerance` before they issue the later certificate ([bug 396](bug-396-fast-clock-escapes-revocation.md)). Not reviewed.
