@@ -171,6 +171,59 @@ It finished the migration without a violation, answered **99.999%** of the looku
 
 Only 9 lookups failed outside faults, so the last recoveries rest on single lookups. [Run 7](thousand-machines.md) had 500 machines.
 
+## Runs 8 and 9: `6739bd8b`, 124 machines of 4 cores
+
+The questions: does `scale-overload.json`, which upgrades and splits the network during the first announce, pass at full size? And in `peak-faults.json`, does the network recover by itself from faults at peak traffic?
+
+Each scenario ran once, on the same machines, with the commands above. Other guests took about 10% of the CPU time, and starved one machine. Times count from the first start; the load, and the windows in a scenario's file, start at 120 s.
+
+**Both fail,** though without a violation or a wrong answer in 3.75 million lookups. The checker lists 4 and 15,493 suspected losses: stored ids whose last lookup was `UNAVAILABLE`.
+
+### Run 8: `scale-overload.json`
+
+**70.6%** of the 60 million ids became `STORED`, and the migration did not reach new-only. Outside faults it answered 99.91% of all lookups, and 99.82% of those for absent content. There, a new reader had its first provider after 39 / 484 ms (p50 / p99), and a proof of absence after 155 / 1,023 ms.
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Servers in catch-up, % |
+|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 73 | 4, 9, 9, 1, 78 | 0 |
+| Bulk writes | 300 | never | never | never | 47, 29, 10, 1, 13 | 31 |
+| First wave | 100 | 103 | never | never | 48, 28, 10, 1, 13 | 34 |
+| Recovery from the split | 10 | 86 | never | never | 53, 28, 9, 0, 9 | 49 |
+| Second wave | 70 | never | never | never | 53, 28, 9, 0, 9 | 49 |
+| Recovery from the power loss | 10 | 5 | 50 | 79 | 55, 30, 9, 0, 6 | 49 |
+| The step back reaches the peers | 15 | 24 | 27 | 28 | 56, 27, 9, 0, 8 | 61 |
+
+Prefer-new began at 328 s, and the split lasted from 360 to 385 s. After it the peers never used less than 300 cores, or sent less than 520 MB/s.
+
+| The 10 s from | Catch-up; filters; repair, MB | `Store` of announces, MB | `Extend` calls | Ids completed a second, over that minute |
+|---|---|---|---|---|
+| 200 s | 352; 76; 171 | 4,190 | 27,000 | 226,000 |
+| 500 s | 1,371; 721; 359 | 1,872 | 72,000 | 14,000 |
+| 700 s | 1,787; 558; 840 | 1,164 | 140,000 | 4,500 |
+| 770 s | 2,122; 421; 989 | 689 | 209,000 | 28,000 |
+
+Catch-up did not end ([bug 377](bug-377-catch-up-does-not-end.md)). 771 servers were in it at the last upgrade, at 450 s, 786 at 560 s, and 921 at the end. Its traffic fell by half between 410 and 560 s, and grew after each later event: the power loss at 570 s, the declaration at 620 s and the step back at 660 s. In all, it moved 75 GB for records and 31 GB for key filters. Of the 4,298 bulk calls that ended, 677 took more than twice their timeout, and one took 514 s.
+
+### Run 9: `peak-faults.json`
+
+The checker does not count an overload as a fault, so only the windows say how this run went.
+
+| Window, s | Lookups offered a second | Stored content found | Never-announced content definite | First provider; not found, p50 ms |
+|---|---|---|---|---|
+| 200 to 240, beside the bulk writes | 1,300 | all but 2 lookups of both kinds | | 26; 141 |
+| 250 to 270 | 10,300 | 99.7% | 96.5% | 60; 550 |
+| 272 to 279 | 20,000 | 69% | 26% | 1,900; failed |
+| 290 to 319, 5% of the machines lose power | 19,000 | **46%** | **13%** | failed |
+| 370 to 389 | 60,000 | 20% | 7% | failed |
+| 410 to 450, calm again | 1,300 | | about 99% | 9; 32 |
+| 570 to 589, 100 s after all servers regained power | 1,300 | 99.98% | **70%** | 10; 100 |
+| 690 to 715, 90 s after a quarter is lost too | 1,000 | 99.94% | **72%** | 10; 90 |
+
+- **Bulk writes.** 2,000 providers offered 12 million ids in 75 s. Half of the machines were done after 326 s and 90% after 389 s, with 37, 33, 11, 1 and 17% in the five columns above. A `Store` had about 29 copies, and each of the 14.9 million came with an `Intent` and a `Reserve`. That is over 100 µs a copy, against 15 in the benchmark.
+- **Overload.** The network answered 8,000 of 60,000 lookups a second, and was back within 20 s of the end of each overload. A quarter of those answers were proofs of absence, while 80% of the lookups of stored content failed.
+- **The power loss of all servers.** Afterwards they spent 78% of their time in catch-up, on machines that were 36% idle, and 1,215 were still in it at the end. Churn removed a few servers at that time, so bug 149 explains a part.
+- **The loss of a quarter.** 96% of the lookups of withdrawn content were then `UNAVAILABLE`.
+
 ## What stands in the way
 
 - **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
