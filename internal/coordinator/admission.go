@@ -18,6 +18,10 @@ import (
 // server gains a routable address only with one. A server that has such an address in the roster
 // was admitted before, with a certificate or without, and only a revocation refuses it.
 
+// errCertificateRevoked also refuses a server that needs no certificate. A revocation of its
+// owner names it nowhere if its certificate was not recorded, as after a rebuild without a disk.
+var errCertificateRevoked = errors.New("an operator has revoked the certificate")
+
 // findLastListing reports whether any keyspace has listed id within the horizon, also before a rebuild, and whether its last address there is routable.
 func (l *leader) findLastListing(id identity.PeerID) (isKnown, isRoutable bool) {
 	if l.roster.IsFormerMember(id) {
@@ -59,7 +63,7 @@ func (l *leader) checkUncertified(id identity.PeerID, request *wire.Renew, err e
 	isKnown, wasRoutable := l.findLastListing(id)
 	isExpelled, isRoutable := l.roster.GetAdmissions().IsExpelled(id), admission.IsRoutable(request.Address)
 	switch {
-	case !isExpelled && (!l.network.RequireCertificates || wasRoutable || isKnown && !isRoutable):
+	case !isExpelled && !errors.Is(err, errCertificateRevoked) && (!l.network.RequireCertificates || wasRoutable || isKnown && !isRoutable):
 	case err != nil:
 		return wire.NewFailure(wire.FailureRefused, "not admitted: %v", err)
 	case isExpelled:
@@ -74,13 +78,13 @@ func (l *leader) checkUncertified(id identity.PeerID, request *wire.Renew, err e
 
 func (l *leader) checkCertificate(id identity.PeerID, certificate *admission.Certificate) error {
 	admissions := l.roster.GetAdmissions()
-	if !l.isOperator(certificate.Operator) {
-		return fmt.Errorf("the certificate is signed by %s, which is not an operator of this network", certificate.Operator)
-	}
 	// The issuer's clock may have been ahead of the revoker's.
 	earliest := certificate.Terms
-	if earliest.IssueTime -= l.network.ClockTolerance.Milliseconds(); admissions.IsRevoked(earliest) {
-		return fmt.Errorf("an operator has revoked the certificate, so this server needs one that is issued over %s (clock_tolerance) after the revocation", l.network.ClockTolerance)
+	if earliest.IssueTime -= l.network.ClockTolerance.Milliseconds(); admissions.IsRevoked(earliest) && certificate.Verify(l.network.ID, id) == nil {
+		return fmt.Errorf("%w, so this server needs one that is issued over %s (clock_tolerance) after the revocation", errCertificateRevoked, l.network.ClockTolerance)
+	}
+	if !l.isOperator(certificate.Operator) {
+		return fmt.Errorf("the certificate is signed by %s, which is not an operator of this network", certificate.Operator)
 	}
 	if err := errors.Join(certificate.Verify(l.network.ID, id), l.checkOperatorTime(certificate.IssueTime)); err != nil {
 		return err

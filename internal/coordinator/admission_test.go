@@ -273,3 +273,19 @@ func TestServersThatJoinInTheFirstEpochHaveOneAddressFamily(t *testing.T) {
 	c.waitUntil(c.network.MembershipLease, "a member", func() bool { return c.getBase().GetMemberCount() > 0 })
 	c.assertCounts(1, 1, 0)
 }
+
+// A rebuild without a disk leaves such servers: they were listed, and no certificate of theirs is recorded.
+func TestRevokedCertificateExpelsAServerThatWasListedWithoutIt(t *testing.T) {
+	c := newStoppedCluster(t, 1, 1)
+	c.network.ID, c.network.RequireCertificates = identity.NetworkID{1}, false
+	c.startAll()
+	c.addServers(10)
+	revoked, rekeyed := c.newServer().moveToRoutableAddress(), c.newServer().moveToRoutableAddress()
+	assertNoError(t, revoked.renew())
+	rekeyed.certificate = revoked.certify("a").certificate
+	c.revoke("a")
+	revoked.assertRefused("revoked")
+	assertNoError(t, rekeyed.renew()) // that certificate is another key's
+	c.world.Run(c.network.ClockTolerance)
+	assertNoError(t, revoked.certify("a").renew())
+}

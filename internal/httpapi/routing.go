@@ -98,6 +98,12 @@ func (a *api) findProviders(ctx context.Context, key []byte, options lookup.Opti
 			response.add(provider)
 		}
 	}
+	for _, provider := range result.Providers {
+		delete(streamed, provider.ID)
+	}
+	for id := range streamed { // a later reply had its withdrawal
+		response.remove(id)
+	}
 	response.markIfPartial(result, options.Limit)
 	return checkOutcome(result)
 }

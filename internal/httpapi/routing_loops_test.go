@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/wayfern/wayfern/internal/lookup"
 )
+
+const ipnsPath = routingPath + "ipns/" + upstreamID
 
 // newTopology returns the first of count gateways without records, and counts the requests between them.
 // The last one also has lastRouters.
@@ -68,6 +71,30 @@ func TestRequestThatAProxyRetriesIsServedAgain(t *testing.T) {
 	}))
 	if body := requestList(first, providersPath, jsonType).Body.String(); !strings.Contains(body, upstreamID) {
 		t.Errorf("got %s, expected the record", body)
+	}
+}
+
+func TestIPNSAnswerThatLacksTheRestOfARingIsNotCached(t *testing.T) {
+	t.Parallel()
+	var first http.Handler
+	toFirst := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { first.ServeHTTP(w, r) })
+	second := newGateway(t, &mockPeer{}, time.Minute, newGateway(t, &mockPeer{}, time.Minute, toFirst), newRouter(404, "text/plain", ""))
+	var cacheControl atomic.Value
+	first = newGateway(t, &mockPeer{}, time.Minute, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response := serve(second, r)
+		cacheControl.Store(response.Header().Get("Cache-Control"))
+		w.WriteHeader(response.Code)
+	}))
+	if response := requestList(first, ipnsPath, ""); response.Code != http.StatusNotFound || !strings.Contains(fmt.Sprint(cacheControl.Load()), "max-age=0,") {
+		t.Errorf("got %d, and %q from the second gateway, expected 404 and max-age=0", response.Code, cacheControl.Load())
+	}
+}
+
+func TestRingWithoutAnIPNSRouterDoesNotServeIPNS(t *testing.T) {
+	t.Parallel()
+	first, _ := newTopology(t, 3, func(from, to int) bool { return to == (from+1)%3 })
+	if response := requestList(first, ipnsPath, ""); response.Code != http.StatusNotImplemented {
+		t.Errorf("got %d %s, expected 501", response.Code, response.Body)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/upstream"
 )
@@ -38,7 +39,7 @@ const streamStartDelay = 10 * time.Millisecond
 const maxRecordsSize = 1<<20 - 1<<10
 
 // partialHeader is "true" for a list that may lack providers or their newest
-// addresses. A stream that has started sends it as a trailer.
+// addresses, or have a withdrawn one. A stream that has started sends it as a trailer.
 const partialHeader = upstream.PartialHeader
 
 // peerRecord is the "peer" schema of Delegated Routing V1.
@@ -115,20 +116,26 @@ func (a *api) newRecordHandler(listName string, parse func(*http.Request) (recor
 
 // add takes a signed record, whose addresses may be newer than those of an earlier one of its provider.
 func (response *recordResponse) add(provider lookup.Provider) {
-	response.mutex.Lock()
-	defer response.mutex.Unlock()
-	id := provider.ID
-	provider, isIncluded := response.filter.apply(provider, nil)
+	filtered, isIncluded := response.filter.apply(provider, nil)
 	if !isIncluded {
-		response.pending = slices.DeleteFunc(response.pending, func(earlier lookup.Provider) bool { return earlier.ID == id })
-		if _, isSent := response.signedAddresses[string(id.Multihash())]; isSent { // its line has former addresses
-			response.markPartial()
-		}
+		response.remove(provider.ID)
 		return
 	}
-	response.pending = append(response.pending, response.filter.removeNonPortableAddresses(provider))
+	response.mutex.Lock()
+	defer response.mutex.Unlock()
+	response.pending = append(response.pending, response.filter.removeNonPortableAddresses(filtered))
 	response.noteRecord()
 	response.scheduleFlush()
+}
+
+// remove drops the earlier signed records of a provider. A stream that has sent one is partial.
+func (response *recordResponse) remove(id identity.PeerID) {
+	response.mutex.Lock()
+	defer response.mutex.Unlock()
+	response.pending = slices.DeleteFunc(response.pending, func(earlier lookup.Provider) bool { return earlier.ID == id })
+	if _, isSent := response.signedAddresses[string(id.Multihash())]; isSent {
+		response.markPartial()
+	}
 }
 
 func (response *recordResponse) noteRecord() {

@@ -71,3 +71,16 @@ func TestRecordThatExpiresWhileItsResponseWaitsIsNeitherSentNorAbsent(t *testing
 		}
 	})
 }
+
+func TestProviderThatItsLookupDropsIsNotSentAsComplete(t *testing.T) {
+	for delay, expectsAStream := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			withdrawn, kept := newProvider(time.Hour), newProvider(time.Hour)
+			response := requestList(newSlowFinder(delay, []lookup.Provider{withdrawn, kept}, kept).newHandler(), providersPath, ndjsonType)
+			body := response.Body.String()
+			if !strings.Contains(body, kept.ID.String()) || strings.Contains(body, withdrawn.ID.String()) != expectsAStream || (response.Header().Get(partialHeader) == "true") != expectsAStream {
+				t.Errorf("with a delay of %s, got %v %q, expected %s only in a partial stream", delay, response.Header(), body, withdrawn.ID)
+			}
+		})
+	}
+}

@@ -75,9 +75,12 @@ func TestStreamRepeatsAProviderWithNewerAddresses(t *testing.T) {
 func TestPartialListIsMarkedAndNotCached(t *testing.T) {
 	for _, isPartial := range []bool{false, true} {
 		found := newFinder(lookup.Found, newProvider(time.Hour))
+		hasStreamStarted := make(chan struct{}, 1)
 		baseURL := startServer(t, (&mockPeer{find: func(ctx context.Context, options lookup.Options) lookup.Result {
 			result := found.find(ctx, options)
-			result.IsPartial = isPartial
+			if result.IsPartial = isPartial; options.Limit == searchLimit {
+				<-hasStreamStarted
+			}
 			return result
 		}}).newHandler()).baseURL
 		get := func(path, accept string) (header, trailer http.Header, body []byte) {
@@ -88,21 +91,36 @@ func TestPartialListIsMarkedAndNotCached(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer response.Body.Close()
+			if accept == ndjsonType {
+				hasStreamStarted <- struct{}{}
+			}
 			body, _ = io.ReadAll(response.Body)
 			return response.Header, response.Trailer, body
 		}
 		header, _, _ := get(providersPath, jsonType)
-		streamHeader, trailer, _ := get(providersPath, ndjsonType)
+		_, trailer, _ := get(providersPath, ndjsonType)
 		_, _, body := get(findPath+testCID, jsonType)
 		for name, isMarked := range map[string]bool{
 			"header": header.Get(partialHeader) == "true", "cache lifetime": strings.Contains(header.Get("Cache-Control"), "max-age=0,"),
-			"NDJSON header or trailer": streamHeader.Get(partialHeader)+trailer.Get(partialHeader) == "true", "field": strings.Contains(string(body), `"partial":true`),
+			"trailer": trailer.Get(partialHeader) == "true", "field": strings.Contains(string(body), `"partial":true`),
 		} {
 			if isMarked != isPartial {
 				t.Errorf("the %s says partial=%t, expected %t", name, isMarked, isPartial)
 			}
 		}
 	}
+}
+
+func TestPartialNDJSONThatIsSentWholeIsMarkedAndNotCached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := &mockPeer{find: func(context.Context, lookup.Options) lookup.Result {
+			return lookup.Result{Outcome: lookup.Found, Providers: []lookup.Provider{newProvider(time.Hour)}, IsPartial: true}
+		}}
+		response := requestList(peer.newHandler(), providersPath, ndjsonType)
+		if header := response.Header(); response.Flushed || header.Get(partialHeader) != "true" || !strings.Contains(header.Get("Cache-Control"), "max-age=0,") {
+			t.Errorf("got the headers %v, expected a whole response with %s and max-age=0", header, partialHeader)
+		}
+	})
 }
 
 func TestRoutingIsNotCachedBeyondTheFirstExpiry(t *testing.T) {

@@ -234,6 +234,7 @@ func TestGatewayForwardsTheNewestValidIPNSRecord(t *testing.T) {
 	}{
 		"newest":          {"GET", "", []http.Handler{hold(older), hold(newer), notServing}, 200, newer, "max-age=2"},
 		"newest is slow":  {"GET", "", []http.Handler{hold(older), slow}, 200, newer, "max-age="},
+		"partial":         {"GET", "", []http.Handler{newRouter(200, upstream.IPNSType, older, "Cache-Control", "max-age=3600", partialHeader, "true")}, 200, older, "max-age=15,"},
 		"forged":          {"GET", "", []http.Handler{hold(forged), hold(older)}, 200, older, "max-age=15,"},
 		"only forged":     {"GET", "", []http.Handler{hold(forged)}, 503, "", "no-store"},
 		"expired":         {"GET", "", []http.Handler{hold(sign(key, 1, -time.Hour)), absent, notServing}, 404, "", "max-age=15,"},
@@ -246,7 +247,8 @@ func TestGatewayForwardsTheNewestValidIPNSRecord(t *testing.T) {
 		"no record, PUT ": {"PUT", "", []http.Handler{absent}, 400, "", "no-store"},
 	} {
 		response := serve(newGateway(t, &mockPeer{}, time.Minute, test.routers...), newLocalRequest(test.method, "/routing/v1/ipns/"+ipns.NameFromPeer(id).String(), test.body))
-		if response.Code != test.status || test.record != "" && response.Body.String() != test.record || !strings.Contains(response.Header().Get("Cache-Control"), test.maxAge) {
+		if response.Code != test.status || test.record != "" && response.Body.String() != test.record || !strings.Contains(response.Header().Get("Cache-Control"), test.maxAge) ||
+			(response.Header().Get(partialHeader) == "true") != (test.record == older) {
 			t.Errorf("%s: got %d %v %q, expected %d and %s", name, response.Code, response.Header(), response.Body, test.status, test.maxAge)
 		}
 	}

@@ -114,6 +114,7 @@ func newMockKubo(overrides map[string]http.HandlerFunc) http.Handler {
 		"refs/local":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "abcde") },
 		"refs":        func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "d") },
 		"files/stat":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Hash", "c") },
+		"pin/verify":  respondWith(""),
 		"pin/ls": func(w http.ResponseWriter, r *http.Request) {
 			writeListing(w, "Cid", map[string]string{"all": "ab", "recursive": "a"}[r.FormValue("type")])
 		},
@@ -304,6 +305,31 @@ func TestUnreadableBlockStopsNoOtherAnnounceOrWithdrawal(t *testing.T) {
 			if peer.listNames() != "acd" || (err != nil) != expectsWarning {
 				t.Errorf("with %s and %q, the peer provides %q after error %v, expected acd", strategy, message, peer.listNames(), err)
 			}
+		}
+	}
+}
+
+func TestBrokenPinIsNoticedBehindAProxyThatDropsTrailers(t *testing.T) {
+	// The pins are m, which Kubo has lost, and c. Only a direct connection would show the error of pin/ls.
+	for server, expected := range map[string]string{"nginx/1.22.1": "cd", "kubo/0.43.1": ""} {
+		peer := newMockPeer("")
+		storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{
+			"config/show": respondWith(`{"Provide": {"Strategy": "pinned"}}`),
+			"pin/ls": func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Server", server)
+				writeListing(w, "Cid", map[string]string{"recursive": "mc"}[r.FormValue("type")])
+			},
+			"pin/verify": func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Cid", "m") },
+			"refs": func(w http.ResponseWriter, r *http.Request) {
+				if r.FormValue("arg") == newCID('m').String() {
+					fmt.Fprint(w, `{"Err": "ipld: could not find"}`)
+				} else {
+					writeListing(w, "Ref", "d")
+				}
+			},
+		}).runPass(t.Context()))
+		if peer.listNames() != expected {
+			t.Errorf("with the Server header %q, the peer provides %q, expected %q", server, peer.listNames(), expected)
 		}
 	}
 }

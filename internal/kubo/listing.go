@@ -54,7 +54,11 @@ func newPinQuery(pinType string) url.Values { return url.Values{"type": {pinType
 
 // listPinned falls back on a call for each pin if one of them has a block that Kubo cannot read.
 func (c *rpcClient) listPinned(ctx context.Context, handle func([]byte) error) error {
-	if err := c.newListing("pin/ls", newPinQuery("all"))(ctx, handle); !isReported(err) {
+	err := c.newListing("pin/ls", newPinQuery("all"))(ctx, handle)
+	if err == nil && c.isProxied { // pin/ls reports that block only in a trailer, which nginx drops
+		err = c.streamValues(ctx, "pin/verify", url.Values{"quiet": {"true"}}, func(rpcValue) error { return rpcError("a pin is broken") })
+	}
+	if !isReported(err) {
 		return err
 	}
 	return runListings(ctx, handle, c.newListing("pin/ls", newPinQuery("direct")), c.newDAGListing("pin/ls", newPinQuery("recursive")))

@@ -59,7 +59,7 @@ type rpcValue struct {
 		Enabled  *bool
 		Strategy string
 	}
-	// Of refs, pin/ls and files/stat.
+	// Of refs, pin/ls, pin/verify and files/stat.
 	Ref, Err, Cid, Hash string
 	// Of dag/get, for a dag-pb block.
 	Links []struct{ Hash cid.Cid }
@@ -75,6 +75,8 @@ type rpcClient struct {
 	client  http.Client
 	// waitDuration is the total time for which Kubo has worked on calls.
 	waitDuration time.Duration
+	// isProxied means that the last response had another Server header than Kubo's.
+	isProxied bool
 }
 
 // fetchValue returns the response to a command that has one value.
@@ -117,6 +119,7 @@ func (c *rpcClient) streamValues(ctx context.Context, command string, query url.
 		return errors.Unwrap(err) // the URL may have a CID or a password
 	}
 	defer response.Body.Close()
+	c.isProxied = !strings.HasPrefix(response.Header.Get("Server"), "kubo/")
 	body := &io.LimitedReader{R: response.Body}
 	for decoder := json.NewDecoder(body); ; {
 		var value rpcValue

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (r *Routers) GetIPNS(ctx context.Context, incoming http.Header, nameText st
 		if err == nil && !record.isExpired() && record.isNewer(newest) {
 			newest = record
 		}
-		return err
+		return cmp.Or(err, checkCompleteness(response))
 	})
 	if err != nil {
 		return IPNSResult{}, err
@@ -77,10 +78,13 @@ func readIPNS(name []byte, response *http.Response) (*ipnsRecord, error) {
 }
 
 func (s Summary) getAbsenceError() error {
-	if s.Err == nil && s.servedCount == 0 {
-		return ErrNotServed
+	switch {
+	case s.Err != nil || s.servedCount > 0:
+		return s.Err
+	case s.hasLoop && s.isForwarded: // after ErrNotServed, the previous gateway would let caches keep its answer
+		return ErrLoop
 	}
-	return s.Err
+	return ErrNotServed
 }
 
 // PutIPNS sends a valid record to every router, and succeeds if one has accepted it.

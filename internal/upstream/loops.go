@@ -42,11 +42,16 @@ func newLoopDetector() *loopDetector {
 	return &loopDetector{name: loopPrefix + rand.Text(), seed: maphash.MakeSeed(), current: map[uint64]uint64{}}
 }
 
-// admitRequest returns loopHeader for the requests that an incoming one causes.
-func (d *loopDetector) admitRequest(incoming http.Header) (string, error) {
-	hops := slices.DeleteFunc(strings.FieldsFunc(strings.Join(incoming.Values(loopHeader), ","), isListSeparator), func(name string) bool {
+// parseHops returns the elements of loopHeader that gateways have added.
+func (d *loopDetector) parseHops(incoming http.Header) []string {
+	return slices.DeleteFunc(strings.FieldsFunc(strings.Join(incoming.Values(loopHeader), ","), isListSeparator), func(name string) bool {
 		return !strings.HasPrefix(name, loopPrefix) || len(name) != len(d.name)
 	})
+}
+
+// admitRequest returns loopHeader for the requests that an incoming one causes.
+func (d *loopDetector) admitRequest(incoming http.Header) (string, error) {
+	hops := d.parseHops(incoming)
 	switch idIndex := slices.IndexFunc(hops, func(name string) bool { return name == strings.ToLower(name) }); {
 	case slices.Contains(hops, d.name):
 		return "", ErrLoop

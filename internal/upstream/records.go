@@ -57,12 +57,19 @@ func (r *Routers) FindRecords(ctx context.Context, incoming *http.Request, kind 
 			return nil
 		}
 		mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
-		err := readRecords(mediaType, response.Body, onRecord)
-		if err == nil && (response.Header.Get(PartialHeader) != "" || response.Trailer.Get(PartialHeader) != "") {
-			return errTruncated
+		if err := readRecords(mediaType, response.Body, onRecord); err != nil {
+			return err
 		}
-		return err
+		return checkCompleteness(response)
 	})
+}
+
+// checkCompleteness fails for a gateway's response with PartialHeader. Its body must have been read.
+func checkCompleteness(response *http.Response) error {
+	if response.Header.Get(PartialHeader) != "" || response.Trailer.Get(PartialHeader) != "" {
+		return errTruncated
+	}
+	return nil
 }
 
 // readRecords passes on the valid records of a list, also if others are not, or if it is cut off.

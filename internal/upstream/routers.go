@@ -47,8 +47,10 @@ const (
 var (
 	// ErrNotServed means that no router serves this kind of request.
 	ErrNotServed = errors.New("no upstream router serves this request")
-	errBusy      = fmt.Errorf("%d requests to it are running, which is the limit", maxRequestCount)
-	errLate      = errors.New("it was still answering after the other sources")
+	// errReached is a router that has answered with ErrLoop.
+	errReached = fmt.Errorf("%w: another path of the lookup has reached it", ErrNotServed)
+	errBusy    = fmt.Errorf("%d requests to it are running, which is the limit", maxRequestCount)
+	errLate    = errors.New("it was still answering after the other sources")
 )
 
 // Routers is the upstream endpoints of one gateway. It is safe for concurrent use.
@@ -158,6 +160,8 @@ type Summary struct {
 	Lifetime time.Duration
 	// servedCount is the routers that have answered completely.
 	servedCount int
+	// isForwarded means that another gateway has sent the request, and hasLoop that a router's error was errReached.
+	isForwarded, hasLoop bool
 }
 
 // Call is one request to all routers.
@@ -179,7 +183,7 @@ func (r *Routers) start(ctx context.Context, incoming http.Header, q request, re
 		return nil, ErrLoop
 	}
 	q.header.Set(loopHeader, hops)
-	c := &Call{ended: make(chan struct{}), summary: Summary{Lifetime: maxLifetime}}
+	c := &Call{ended: make(chan struct{}), summary: Summary{Lifetime: maxLifetime, isForwarded: len(r.loops.parseHops(incoming)) > 0}}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	for _, router := range r.routers {
@@ -226,7 +230,7 @@ func (r *Routers) send(ctx context.Context, router *router, q request, read func
 	defer response.Body.Close()
 	switch status := response.StatusCode; {
 	case status == http.StatusLoopDetected: // another path of this lookup has that router's records
-		return 0, ErrNotServed
+		return 0, errReached
 	case q.kind != ProvidersKind && (status == http.StatusNotImplemented || status == http.StatusMethodNotAllowed):
 		return maxLifetime, ErrNotServed
 	case status != http.StatusOK && status != http.StatusNotFound:
@@ -265,6 +269,8 @@ func (c *Call) addResult(router *router, lifetime time.Duration, err error) {
 	switch c.summary.Lifetime = min(c.summary.Lifetime, lifetime); {
 	case err == nil:
 		c.summary.servedCount++
+	case errors.Is(err, errReached):
+		c.summary.hasLoop = true
 	case !errors.Is(err, ErrNotServed):
 		// The cause may name internal hosts, so only the status has it.
 		c.summary.Err = cmp.Or(c.summary.Err, fmt.Errorf("upstream router %d has failed or not finished", router.number))
