@@ -56,13 +56,16 @@ type Connector struct {
 	// addresses is Kubo's, and callTimestamp that of the last provide call before they changed.
 	addresses     []multiaddr.Multiaddr
 	callTimestamp int64
+	// missingHashes has the hashes, by seed, of the blocks that the last pass has found Kubo to lack.
+	missingHashes []uint64
+	seed          maphash.Seed
 }
 
 // NewConnector returns a connector for the RPC API at baseURL, which may have a user and a password.
 func NewConnector(peer Peer, baseURL *url.URL, logger *slog.Logger) *Connector {
 	transport := &http.Transport{HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}
 	client := http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return &Connector{peer: peer, rpc: rpcClient{baseURL: baseURL, client: client}, logger: logger}
+	return &Connector{peer: peer, rpc: rpcClient{baseURL: baseURL, client: client}, logger: logger, seed: maphash.MakeSeed()}
 }
 
 // GetWarning returns why the latest pass failed, or "". It is safe for concurrent use.
@@ -166,7 +169,7 @@ func (c *Connector) runPass(ctx context.Context) error {
 		if listErr = c.rpc.newListing("refs/local", nil)(ctx, markListed(isEveryBlock)); listErr != nil && !isReported(listErr) {
 			return
 		}
-		if strategyErr = runListings(ctx, announceIfMissing, listings...); isAnnouncing {
+		if strategyErr = runListings(ctx, c.skipMissingBlocks(ctx, announceIfMissing), listings...); isAnnouncing {
 			_ = announceIfMissing(c.peer.Endpoint().ID.Multihash()) // the address record; ProvideStream returns the error
 		}
 		listErr = cmp.Or(listErr, c.rpc.listTopics(ctx, markListed(isAnnouncing)))

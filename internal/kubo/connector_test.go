@@ -363,3 +363,22 @@ func TestAddressesFollowKuboUnlessALaterProvideCallHasSetThem(t *testing.T) {
 		}
 	}
 }
+
+func TestPinnedBlockThatKuboHasLostStaysWithdrawnUntilItReturns(t *testing.T) {
+	var hasReturned atomic.Bool
+	peer := newMockPeer("ax")
+	connector := newTestConnector(t, peer, map[string]http.HandlerFunc{
+		"config/show": respondWith(`{"Provide": {"Strategy": "roots"}}`),
+		"pin/ls":      func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Cid", "ax") },
+		"block/stat": func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, map[bool]string{false: `{"Type": "error", "Message": "ipld: could not find"}`, true: `{"Size": 1}`}[hasReturned.Load()])
+		},
+	})
+	for index, expected := range []string{"a", "a", "a", "ax"} {
+		hasReturned.Store(expected == "ax")
+		storetest.RequireNoError(t, connector.runPass(t.Context()))
+		if peer.listNames() != expected {
+			t.Errorf("after pass %d, the peer provides %q, expected %q", index, peer.listNames(), expected)
+		}
+	}
+}

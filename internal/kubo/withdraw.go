@@ -2,6 +2,7 @@ package kubo
 
 import (
 	"context"
+	"hash/maphash"
 	"net/url"
 	"slices"
 	"time"
@@ -57,12 +58,28 @@ func (c *Connector) selectMissing(ctx context.Context, multihashes [][]byte) (mi
 	for _, multihash := range multihashes {
 		_, err := c.rpc.fetchValue(ctx, "block/stat", url.Values{"arg": {cid.NewCidV1(cid.Raw, multihash).String()}})
 		if isBlockMissing(err) {
-			missing = append(missing, multihash)
+			missing, c.missingHashes = append(missing, multihash), append(c.missingHashes, maphash.Bytes(c.seed, multihash))
 		} else if err != nil && !isReported(err) {
 			return nil, err
 		} // after another error, such as for a hash function that Kubo rejects, the id stays
 	}
 	return missing, nil
+}
+
+// skipMissingBlocks returns handle without the blocks that Kubo lacked in the last pass, and still lacks.
+// Its pins also list a block that is lost on disk, which passes would announce and withdraw in turn.
+func (c *Connector) skipMissingBlocks(ctx context.Context, handle func([]byte) error) func([]byte) error {
+	previous := c.missingHashes
+	c.missingHashes = nil
+	slices.Sort(previous)
+	return func(multihash []byte) error {
+		if _, wasMissing := slices.BinarySearch(previous, maphash.Bytes(c.seed, multihash)); wasMissing {
+			if missing, err := c.selectMissing(ctx, [][]byte{multihash}); err != nil || len(missing) > 0 {
+				return err
+			}
+		}
+		return handle(multihash)
+	}
 }
 
 // provideReturned announces the withdrawn blocks and topics that Kubo has again. Its provide call for one
