@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -100,13 +101,16 @@ func TestNginxCachesTheRepliesToBoxoAndHelia(t *testing.T) {
 	gateway, peerID := startClient(network, newVersion, "--provider-address", address)
 	provideCIDs(t, gateway, id)
 	nginx := startNginx(t, gateway.API)
-	var hitCount, requestCount atomic.Int64
+	var hitClientCount, requestCount atomic.Int64
+	var hitAgents sync.Map
 	// The clients cannot dial nginx's Unix socket.
 	front := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: "localhost"}) }, Transport: nginx.Transport,
 		ModifyResponse: func(response *http.Response) error {
 			if requestCount.Add(1); response.Header.Get("Cache-Status") == "HIT" {
-				hitCount.Add(1)
+				if _, isKnown := hitAgents.LoadOrStore(response.Request.UserAgent(), true); !isKnown {
+					hitClientCount.Add(1)
+				}
 			}
 			body, err := io.ReadAll(response.Body)
 			if response.Body = io.NopCloser(strings.NewReader(string(body))); !strings.Contains(response.Header.Get("Content-Type"), "ndjson") {
@@ -119,8 +123,8 @@ func TestNginxCachesTheRepliesToBoxoAndHelia(t *testing.T) {
 	// A lookup that becomes a stream, as on a slow machine, is not cached.
 	waitUntil(t, func() error {
 		checkRoutingClients(t, devnet.Peer{API: front.URL}, routingRequest{endpoint: "providers", cid: id}, peerID+" "+address, "")
-		if hitCount.Load() < 2 {
-			return fmt.Errorf("%d of %d requests were cache hits, expected at least 2", hitCount.Load(), requestCount.Load())
+		if hitClientCount.Load() < 2 {
+			return fmt.Errorf("%d clients had a cache hit in %d requests, expected both", hitClientCount.Load(), requestCount.Load())
 		}
 		return nil
 	})
