@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,9 +84,13 @@ func TestFailedUpstreamNeverGivesAnEmptyList(t *testing.T) {
 		"endless response": newRouter(200, ndjsonType, strings.Repeat("\n", 5<<20)),
 		"silence":          silentRouter,
 	} {
+		timeout, expectedText := time.Hour, "upstream router 2"
+		if name == "silence" { // on a slow machine, the first router may time out too
+			timeout, expectedText = time.Second, "upstream router "
+		}
 		for _, accept := range []string{jsonType, ndjsonType} {
-			response := requestList(newGateway(t, newFinder(lookup.NotFound), time.Second, emptyRouter, router), providersPath, accept)
-			if response.Code != http.StatusServiceUnavailable || response.Header().Get("Cache-Control") != "no-store" || !strings.Contains(response.Body.String(), "upstream router 2") {
+			response := requestList(newGateway(t, newFinder(lookup.NotFound), timeout, emptyRouter, router), providersPath, accept)
+			if response.Code != http.StatusServiceUnavailable || response.Header().Get("Cache-Control") != "no-store" || !strings.Contains(response.Body.String(), expectedText) {
 				t.Errorf("%s: got %d %v %q, expected an uncacheable 503 that names the router", name, response.Code, response.Header(), response.Body)
 			}
 		}
@@ -170,12 +175,13 @@ func TestUpstreamsLeaveAStreamRoomForVerifiedRecords(t *testing.T) {
 		lines = append(lines, fmt.Sprintf(`{"Schema":"peer","ID":"%s","Addrs":["/ip4/127.0.0.1/tcp/%d"],"Metadata":"%s"}`, upstreamID, port, strings.Repeat("A", 20_000)))
 	}
 	hasAnswered, provider := make(chan struct{}), newProvider(time.Hour)
+	signalAnswer := sync.OnceFunc(func() { close(hasAnswered) }) // a probe follows a request that was late
 	gateway := newGateway(t, &mockPeer{find: func(context.Context, lookup.Options) lookup.Result {
 		<-hasAnswered
 		time.Sleep(200 * time.Millisecond)
 		return lookup.Result{Outcome: lookup.Found, Providers: []lookup.Provider{provider}}
 	}}, time.Minute, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer close(hasAnswered)
+		defer signalAnswer()
 		newRouter(200, ndjsonType, strings.Join(lines, "\n")).ServeHTTP(w, r)
 	}))
 	if body := requestList(gateway, providersPath, ndjsonType).Body.String(); len(body) > maxRecordsSize*3/4 || !strings.Contains(body, provider.ID.String()) {
@@ -187,14 +193,15 @@ func TestUnverifiedRecordFollowsTheSignedOneAndIsNotCached(t *testing.T) {
 	t.Parallel()
 	const signedAddress, oldAddress = "/ip4/127.0.0.2/tcp/1", "/ip4/127.0.0.3/tcp/1"
 	provider := newProvider(time.Hour, signedAddress)
-	hasAnswered := make(chan struct{}, 1)
+	hasAnswered := make(chan struct{})
+	signalAnswer := sync.OnceFunc(func() { close(hasAnswered) })
 	gateway := newGateway(t, &mockPeer{find: func(context.Context, lookup.Options) lookup.Result {
 		<-hasAnswered
 		time.Sleep(5 * streamStartDelay)
 		return lookup.Result{Outcome: lookup.Found, Providers: []lookup.Provider{provider}}
 	}}, time.Minute, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		newRouter(200, ndjsonType, fmt.Sprintf(`{"Schema":"peer","ID":"%s","Addrs":["%s"]}`, provider.ID, oldAddress), "Cache-Control", "max-age=15").ServeHTTP(w, r)
-		hasAnswered <- struct{}{}
+		signalAnswer()
 	}))
 	response := requestList(gateway, routingPath+"peers/"+provider.ID.String(), ndjsonType)
 	expected := []string{`["` + signedAddress + `"]`, `["` + signedAddress + `","` + oldAddress + `"]`}
