@@ -52,14 +52,12 @@ func saveBackup(ctx context.Context, client *httpapi.Client, path string) error 
 		return newExitError(ExitUsage, "%s is not a regular file; use - for standard output", path)
 	}
 	removeAbandonedBackups(path)
-	file, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*.tmp")
+	file, lock, err := createTemporaryBackup(path)
 	if err != nil {
 		return markInvalidInput(err)
 	}
 	defer os.Remove(file.Name()) //nolint:errcheck // the rename has removed it, or an error is being returned
-	lock := flock.New(file.Name())
 	defer lock.Close()
-	_, _ = lock.TryLock() // on a file system without locks, removeAbandonedBackups removes nothing
 	idCount, err := downloadBackup(ctx, client, file)
 	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -79,6 +77,25 @@ func saveBackup(ctx context.Context, client *httpapi.Client, path string) error 
 
 func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
 
+// newFileLock returns a lock that never creates path, since a backup would be replaced with that empty file.
+func newFileLock(path string) *flock.Flock { return flock.New(path, flock.SetFlag(os.O_RDWR)) }
+
+// createTemporaryBackup returns a file for path that removeAbandonedBackups keeps until lock is closed.
+func createTemporaryBackup(path string) (file *os.File, lock *flock.Flock, err error) {
+	for {
+		if file, err = os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*.tmp"); err != nil {
+			return nil, nil, err
+		}
+		lock = newFileLock(file.Name())
+		_ = lock.Lock() // on a file system without locks, removeAbandonedBackups removes nothing
+		// Another command may have removed the file before it was locked.
+		if _, err := os.Lstat(file.Name()); !errors.Is(err, os.ErrNotExist) {
+			return file, lock, nil
+		}
+		_, _ = file.Close(), lock.Close() // nothing was written
+	}
+}
+
 // removeAbandonedBackups removes the temporary files for path that no running command has locked.
 func removeAbandonedBackups(path string) {
 	pattern := regexp.MustCompile("^" + regexp.QuoteMeta(getTemporaryPrefix(path)) + `\d+\.tmp$`)
@@ -87,7 +104,7 @@ func removeAbandonedBackups(path string) {
 		if !pattern.MatchString(entry.Name()) || !entry.Type().IsRegular() {
 			continue
 		}
-		lock := flock.New(filepath.Join(filepath.Dir(path), entry.Name()))
+		lock := newFileLock(filepath.Join(filepath.Dir(path), entry.Name()))
 		if isLocked, _ := lock.TryLock(); isLocked {
 			_, _ = os.Remove(lock.Path()), lock.Close() // the next backup tries again
 		}
