@@ -20,6 +20,8 @@ const (
 	maxCARHeaderSize = 1 << 20
 	// minSeekSize is the block size from which a seek is faster than a read.
 	minSeekSize = 16 << 10
+	// maxCheckedBlockSize bounds the memory for the block before padding. IPFS transfers blocks of up to 2 MiB.
+	maxCheckedBlockSize = 8 << 20
 )
 
 // isCAR reports whether start has the CBOR header of a CARv1 or CARv2 file. No text has these bytes.
@@ -33,6 +35,10 @@ type carInput struct {
 	buffer *bufio.Reader
 	// offset is the bytes consumed. end, unless it is math.MaxInt64, is where a CARv2 file's blocks end.
 	offset, end int64
+	// lastID and lastSize describe the latest block. lastData is its data, or empty after a seek.
+	lastID   cid.Cid
+	lastSize uint64
+	lastData bytes.Buffer
 }
 
 func (in *carInput) Read(data []byte) (int, error) {
@@ -51,8 +57,8 @@ func (in *carInput) ReadByte() (byte, error) {
 	return data[0], err
 }
 
-// skip fails unless count bytes follow.
-func (in *carInput) skip(count uint64) error {
+// skip fails unless count bytes follow. It copies them to output, unless it can seek.
+func (in *carInput) skip(count uint64, output io.Writer) error {
 	if count > uint64(in.end-in.offset) {
 		return io.ErrUnexpectedEOF
 	}
@@ -62,16 +68,52 @@ func (in *carInput) skip(count uint64) error {
 	if seeker, isSeeker := in.source.(io.Seeker); isSeeker && remaining > int64(in.buffer.Buffered())+minSeekSize {
 		if _, err := seeker.Seek(remaining-int64(in.buffer.Buffered())-1, io.SeekCurrent); err == nil { // a pipe has the method too
 			in.buffer.Reset(in.source)
-			remaining = 1
+			remaining, output = 1, io.Discard
 		}
 	}
 	for remaining > 0 {
-		skippedCount, err := in.buffer.Discard(int(min(remaining, math.MaxInt32)))
-		if remaining -= int64(skippedCount); err != nil {
+		data, err := in.buffer.Peek(int(min(remaining, int64(in.buffer.Size()))))
+		if err != nil {
+			return err
+		}
+		_, _ = output.Write(data)           // it is in memory
+		_, _ = in.buffer.Discard(len(data)) // they are buffered
+		remaining -= int64(len(data))
+	}
+	return nil
+}
+
+// skipBlockData keeps what checkLastBlock needs.
+func (in *carInput) skipBlockData(id cid.Cid, size uint64) error {
+	in.lastID, in.lastSize = id, size
+	if in.lastData.Reset(); size > maxCheckedBlockSize {
+		return in.skip(size, io.Discard)
+	}
+	return in.skip(size, &in.lastData)
+}
+
+// checkLastBlock fails unless the data just before the offset has the hash of its CID.
+func (in *carInput) checkLastBlock() error {
+	if !in.lastID.Defined() {
+		return nil
+	}
+	if in.lastSize > maxCheckedBlockSize {
+		return fmt.Errorf("it has %d bytes, expected at most %d", in.lastSize, maxCheckedBlockSize)
+	}
+	if seeker, isSeeker := in.source.(io.Seeker); isSeeker && uint64(in.lastData.Len()) < in.lastSize {
+		if _, err := seeker.Seek(-int64(in.lastSize)-int64(in.buffer.Buffered()), io.SeekCurrent); err != nil {
+			return err
+		}
+		in.buffer.Reset(in.source)
+		if _, err := io.CopyN(&in.lastData, in.buffer, int64(in.lastSize)); err != nil {
 			return err
 		}
 	}
-	return nil
+	id, err := in.lastID.Prefix().Sum(in.lastData.Bytes())
+	if err == nil && !id.Equals(in.lastID) {
+		err = errors.New("its hash is wrong, so the file was not written completely")
+	}
+	return err
 }
 
 // openPayload moves to the CARv1 payload of a CARv2 file, and ends the input with it.
@@ -80,12 +122,12 @@ func (in *carInput) openPayload() error {
 		return nil
 	}
 	var header car.Header
-	err := in.skip(car.PragmaSize)
+	err := in.skip(car.PragmaSize, io.Discard)
 	if err == nil {
 		_, err = header.ReadFrom(in)
 	}
 	if err == nil {
-		err = in.skip(header.DataOffset - uint64(in.offset))
+		err = in.skip(header.DataOffset-uint64(in.offset), io.Discard)
 	}
 	if err == nil && header.DataSize >= uint64(in.end-in.offset) {
 		err = fmt.Errorf("the payload has %d bytes", header.DataSize)
@@ -108,14 +150,21 @@ func (in *carInput) isAtPadding() (bool, error) {
 	return bytes.Equal(next, []byte{0}), err
 }
 
-// skipPadding fails unless only zero bytes remain, since blocks after them would be missed.
+// skipPadding fails unless only zero bytes remain, since blocks after them would be missed. A preallocated
+// file that was cut off ends with zero bytes too, but they begin within a block, or within a CARv2 payload.
 func (in *carInput) skipPadding() error {
+	if in.end != math.MaxInt64 {
+		return errors.New("its length is 0, so the file was not written completely")
+	}
+	if err := in.checkLastBlock(); err != nil {
+		return fmt.Errorf("its length is 0; check the block before it: %w", err)
+	}
 	for data := make([]byte, readBufferSize); ; {
 		count, err := in.Read(data)
 		switch {
 		case bytes.Count(data[:count], []byte{0}) != count:
 			return errors.New("its length is 0, but data follows")
-		case errors.Is(err, io.EOF) && (in.end == math.MaxInt64 || in.offset == in.end):
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return err
@@ -153,7 +202,7 @@ func readCAR(source io.Reader, buffer *bufio.Reader, yield func(cid.Cid, error) 
 			return
 		}
 		if err == nil {
-			err = in.skip(size)
+			err = in.skipBlockData(id, size)
 		}
 		if err != nil || id.Prefix().MhType == multihash.IDENTITY {
 			continue

@@ -110,3 +110,29 @@ func TestCARFileMayEndWithZeroPadding(t *testing.T) {
 		}
 	}
 }
+
+func TestCARFileWithAZeroFilledTailEndsWithAnError(t *testing.T) {
+	for _, isVersion1 := range []bool{true, false} {
+		content, expected := writeCAR(t, isVersion1, 1, 90_000, 2, 3)
+		// Each cut is within the data of a block: one that is read, and one that a file skips with a seek.
+		for offset, cutCount := 0, 0; cutCount < 2; cutCount++ {
+			offset += bytes.Index(content[offset:], []byte(otherCID)) + 1
+			filled := slices.Concat(content[:offset], make([]byte, len(content)-offset))
+			for name, input := range map[string]io.Reader{"file": bytes.NewReader(filled), "pipe": iotest.HalfReader(bytes.NewReader(filled))} {
+				if ids, errs := readAll(input); len(errs) != 1 || !strings.Contains(errs[0].Error(), "not written completely") {
+					t.Errorf("%s with isVersion1=%t and zeros from byte %d: got %d of %d ids and errors %v, expected one error", name, isVersion1, offset, len(ids), len(expected), errs)
+				}
+			}
+		}
+	}
+}
+
+func TestPaddingMayFollowALargeBlock(t *testing.T) {
+	content, expected := writeCAR(t, true, 1, 300_000)
+	padded := slices.Concat(content, make([]byte, 50_000))
+	for name, input := range map[string]io.Reader{"file": bytes.NewReader(padded), "pipe": iotest.HalfReader(bytes.NewReader(padded))} {
+		if ids, errs := readAll(input); len(errs) > 0 || !slices.Equal(ids, expected) {
+			t.Errorf("%s: got %v and errors %v, expected %v", name, ids, errs, expected)
+		}
+	}
+}

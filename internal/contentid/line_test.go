@@ -62,3 +62,12 @@ func TestNameOrCommentMayBeACID(t *testing.T) {
 		}
 	}
 }
+
+func TestListWithAZeroFilledTailHasABadLine(t *testing.T) {
+	for _, lastLine := range []string{"added " + otherCID + " pho", otherCID + " recursive si", "# comm", ""} {
+		_, errs := readAll(strings.NewReader(cidV0 + "\n" + lastLine + strings.Repeat("\x00", 100)))
+		if len(errs) != 1 || !errors.Is(errs[0], errZeroBytes) {
+			t.Errorf("zeros after %q: got errors %v, expected one that names them", lastLine, errs)
+		}
+	}
+}
