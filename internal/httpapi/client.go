@@ -187,6 +187,9 @@ func (c *Client) send(request *http.Request) (*http.Response, error) {
 		if response.StatusCode == http.StatusRequestEntityTooLarge {
 			return nil, fmt.Errorf("the proxy at %s answered %s; lift its limit, which is client_max_body_size in nginx", c.baseURL, response.Status)
 		}
+		if response.StatusCode == http.StatusGatewayTimeout {
+			return nil, fmt.Errorf("the proxy at %s answered %s; raise its timeout, which is proxy_read_timeout in nginx", c.baseURL, response.Status)
+		}
 		return nil, fmt.Errorf("%s is not a Wayfern API: it answered %s", c.baseURL, response.Status)
 	}
 	return nil, failure

@@ -75,6 +75,14 @@ func (a *api) getAddressWarning() string {
 		"set provider_addresses (--provider-address) or kubo_api (--kubo-api), and restart the peer"
 }
 
+// checkWholeBody refuses a resumed upload of a replacement, which would withdraw the ids of the other parts.
+func checkWholeBody(r *http.Request) error {
+	if r.Method == http.MethodPut && r.Header.Get("Content-Range") != "" {
+		return newError(http.StatusBadRequest, "the request has a Content-Range, expected the whole list without one")
+	}
+	return nil
+}
+
 // provideList reads a list of any length while it writes lines of progress. The
 // method PUT then withdraws every other id, unless the list has an invalid line.
 func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
@@ -83,7 +91,7 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	isComplete, completeErr := parseBoolean(r, "is_complete", r.ContentLength >= 0)
 	target, err := a.getProvidedSet(r)
 	var list *listRequest
-	if err = cmp.Or(timeoutErr, completeErr, err); err == nil {
+	if err = cmp.Or(timeoutErr, completeErr, err, checkWholeBody(r)); err == nil {
 		list, err = newListRequest(w, r)
 	}
 	if err != nil {
