@@ -74,11 +74,17 @@ func (lines *lineWriter) isStarted() bool {
 // writeLine waits until the response may start. It ignores errors: a write fails only
 // if the caller has disconnected, which cancels the request.
 func (lines *lineWriter) writeLine(line any) {
+	encoded, _ := json.Marshal(line) // every type of line can be encoded
+	lines.writeEncodedLine(append(encoded, '\n'))
+}
+
+// writeEncodedLine is writeLine for JSON text that ends with a line feed.
+func (lines *lineWriter) writeEncodedLine(encoded []byte) {
 	<-lines.started
 	lines.mutex.Lock()
 	defer lines.mutex.Unlock()
 	lines.extendDeadline()
-	if _ = json.NewEncoder(lines.buffer).Encode(line); lines.flushTimer == nil {
+	if _, _ = lines.buffer.Write(encoded); lines.flushTimer == nil {
 		lines.flushTimer = time.AfterFunc(flushDelay, func() { lines.flush("", false) })
 	}
 }
@@ -137,7 +143,7 @@ func callStream[Line interface{ getEnd() streamEnd }](ctx context.Context, c *Cl
 		return last, err
 	}
 	defer response.Body.Close()
-	return readStream(c, response, onLine)
+	return readStream(c, response.Body, onLine)
 }
 
 func (c *Client) openStream(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
@@ -153,8 +159,8 @@ func (c *Client) openStream(ctx context.Context, method, path string, body io.Re
 	return c.send(request)
 }
 
-func readStream[Line interface{ getEnd() streamEnd }](c *Client, response *http.Response, onLine func(Line) error) (last Line, err error) {
-	for decoder := json.NewDecoder(response.Body); ; {
+func readStream[Line interface{ getEnd() streamEnd }](c *Client, body io.Reader, onLine func(Line) error) (last Line, err error) {
+	for decoder := json.NewDecoder(body); ; {
 		var line Line
 		if err := decoder.Decode(&line); err != nil {
 			return last, fmt.Errorf("the response of the API at %s is incomplete: %w", c.baseURL, err)

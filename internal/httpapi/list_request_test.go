@@ -208,3 +208,28 @@ func TestGroupDeletionWithABodyWithdrawsNothing(t *testing.T) {
 		t.Errorf("got %d and the group %q, expected 400 and its id", response.Code, list)
 	}
 }
+
+func TestReplacementWithAContentRangeIsRefused(t *testing.T) {
+	t.Parallel()
+	_, handler := startClientNode(t, nodetest.NewSilentConfig(t), node.Hooks{})
+	for _, path := range []string{providedPath + "?timeout=1ms", groupPath + "?name=site&timeout=1ms"} {
+		request := newLocalRequest(http.MethodPut, path, testCID)
+		request.Header.Set("Content-Range", "bytes 60-118/119")
+		if response := serve(handler, request); response.Code != http.StatusBadRequest || !strings.Contains(response.Body.String(), "Content-Range") {
+			t.Errorf("%s: got %d %s, expected 400 that names the header", path, response.Code, response.Body)
+		}
+	}
+}
+
+func TestListingIsTheSameInAnyFormOfJSON(t *testing.T) {
+	for _, second := range []string{`{"cid":"b"}`, ` {"cid":"b"}`, `{"cid":"b","later_field":"c"}`} {
+		client := startServer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", ndjsonType)
+			fmt.Fprintln(w, `{"cid":"a"}`+"\n"+second+"\n"+`{"cid":"c"}`+"\n"+`{"is_final":true}`)
+		}))
+		var output strings.Builder
+		if err := client.ListProvided(t.Context(), &output); err != nil || output.String() != "a\nb\nc\n" {
+			t.Errorf("with the line %s: got %q and error %v, expected 3 ids", second, &output, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 	"os"
 	"strconv"
 )
+
+// The JSON of a listingLine with a CID, which needs no escapes. Through encoding/json, a listing takes twice the time.
+const cidLinePrefix, cidLineSuffix = `{"cid":"`, "\"}\n"
 
 // listingLine is one line of a listing as JSON lines: an id, a group, or the last.
 type listingLine struct {
@@ -64,8 +68,12 @@ func writeJSONListing(w http.ResponseWriter, lines iter.Seq2[listingLine, error]
 	if err != nil {
 		return err
 	}
+	var encoded []byte
 	for line, lineErr := range lines {
-		if err = lineErr; err == nil {
+		if err = lineErr; line.CID != "" {
+			encoded = append(append(append(encoded[:0], cidLinePrefix...), line.CID...), cidLineSuffix...)
+			output.writeEncodedLine(encoded)
+		} else if err == nil {
 			output.writeLine(line)
 		}
 	}
@@ -140,9 +148,24 @@ func (c *Client) downloadListing(ctx context.Context, path string, output io.Wri
 		return err
 	}
 	buffer := bufio.NewWriterSize(output, 64<<10)
-	_, err = readStream(c, response, func(line listingLine) error {
+	_, err = readStream(c, copyCIDLines(buffer, response.Body), func(line listingLine) error {
 		_, err := buffer.WriteString(line.formatText())
 		return err
 	})
 	return cmp.Or(buffer.Flush(), err)
+}
+
+// copyCIDLines writes the leading CIDs of a stream to output as text, and returns the rest, with any error of body.
+func copyCIDLines(output *bufio.Writer, body io.Reader) (rest io.Reader) {
+	for input := bufio.NewReaderSize(body, 64<<10); ; {
+		line, _ := input.ReadSlice('\n') // the next read repeats an error
+		id, hasPrefix := bytes.CutPrefix(line, []byte(cidLinePrefix))
+		id, hasSuffix := bytes.CutSuffix(id, []byte(cidLineSuffix))
+		if hasPrefix && hasSuffix && bytes.IndexByte(id, '"') < 0 {
+			if _, _ = output.Write(id); output.WriteByte('\n') == nil { // output keeps its first error
+				continue
+			}
+		}
+		return io.MultiReader(bytes.NewReader(bytes.Clone(line)), input)
+	}
 }

@@ -74,7 +74,7 @@ func (g Group) WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (with
 // WithdrawAll passes the whole group to withdraw, in parts, with the ids that earlier calls have yet to add. That is Withdraw or
 // WithdrawAtExpiry, or calls one. After an error or a crash, the group has the rest, and the call can be repeated.
 func (g Group) WithdrawAll(ctx context.Context, withdraw func(context.Context, [][]byte) (int, error)) (withdrawnCount int, err error) {
-	for part, err := range g.listMembers(ctx) {
+	for part, err := range g.listMembers(ctx, func([]byte) bool { return false }) {
 		count := 0
 		if err == nil {
 			count, err = withdraw(ctx, part)

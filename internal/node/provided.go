@@ -26,7 +26,8 @@ func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 }
 
 // listMembers yields the ids of the group once each, in parts, including those that earlier calls have yet to add.
-func (g Group) listMembers(ctx context.Context) iter.Seq2[[][]byte, error] {
+// It omits those for which isOmitted is true, before it reads their groups.
+func (g Group) listMembers(ctx context.Context, isOmitted func(multihash []byte) bool) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		queued, err := g.listQueued(ctx) // first, since ids move from there to the catalog
 		if err != nil {
@@ -35,9 +36,15 @@ func (g Group) listMembers(ctx context.Context) iter.Seq2[[][]byte, error] {
 		}
 		saved := g.ListProvided(ctx)
 		if g.name == "" {
-			saved = g.node.listUngrouped(ctx)
+			saved = g.node.ListProvided(ctx)
 		}
 		for part, err := range saved {
+			if part = slices.DeleteFunc(part, isOmitted); err == nil && g.name == "" {
+				err = g.node.readCatalog(ctx, func() (err error) {
+					part, err = g.node.selectUngrouped(part)
+					return err
+				})
+			}
 			for _, multihash := range part {
 				delete(queued, string(multihash))
 			}
@@ -45,7 +52,7 @@ func (g Group) listMembers(ctx context.Context) iter.Seq2[[][]byte, error] {
 				return
 			}
 		}
-		yield(slices.Collect(maps.Values(queued)), nil)
+		yield(slices.DeleteFunc(slices.Collect(maps.Values(queued)), isOmitted), nil)
 	}
 }
 
@@ -66,23 +73,7 @@ func (g Group) listQueued(ctx context.Context) (queued map[string][]byte, err er
 	return queued, err
 }
 
-// listUngrouped is ListProvided without the ids that only named groups have.
-func (n *Node) listUngrouped(ctx context.Context) iter.Seq2[[][]byte, error] {
-	return func(yield func([][]byte, error) bool) {
-		for part, err := range n.ListProvided(ctx) {
-			if err == nil {
-				err = n.readCatalog(ctx, func() (err error) {
-					part, err = n.selectUngrouped(part)
-					return err
-				})
-			}
-			if !yield(part, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
+// selectUngrouped omits the ids that only named groups have.
 func (n *Node) selectUngrouped(multihashes [][]byte) (ungrouped [][]byte, err error) {
 	if groups, err := n.catalog.ListGroupSizes("", 1); err != nil || len(groups) == 0 {
 		return multihashes, err

@@ -58,17 +58,10 @@ func (g Group) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 	defer unlock()
 	seed := maphash.MakeSeed()
 	kept, providedCount := []uint64{maphash.Bytes(seed, g.node.endpoint.ID.Multihash())}, 0
-	unlisted := func(yield func([][]byte, error) bool) {
-		for part, err := range g.listMembers(ctx) {
-			part = slices.DeleteFunc(part, func(multihash []byte) bool {
-				_, isKept := slices.BinarySearch(kept, maphash.Bytes(seed, multihash))
-				return isKept
-			})
-			if !yield(part, err) {
-				return
-			}
-		}
-	}
+	unlisted := g.listMembers(ctx, func(multihash []byte) bool {
+		_, isKept := slices.BinarySearch(kept, maphash.Bytes(seed, multihash))
+		return isKept
+	})
 	if options.MayBeCut {
 		if _, providedCount, err = collectParts(unlisted, 0); err != nil {
 			return progress, 0, err
