@@ -14,4 +14,4 @@ A review by a model also found that all groups shared that lock, so one stalled 
 
 **Tests.** `TestListThatMayBeCutIsComparedWithTheSetThatItReplaces`, `TestListFromAPipeIsNotSentToAPeerThatIgnoresParameters`, `TestStalledReplacementBlocksNoOtherGroup`.
 
-**Cost.** The peer lists the set once more, instead of sending it to the command. Beside named groups, a replacement of the other ids reads the groups of every id.
+**Cost.** The peer lists the set once more, instead of sending it to the command. Beside named groups, a replacement of the other ids from a pipe reads the groups of every id.

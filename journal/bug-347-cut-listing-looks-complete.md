@@ -23,3 +23,13 @@ The changes for bugs 326, 347 and 371 were timed together: 100,000 ids beside on
 | `find --from-file` | 5.8 to 6.6 s | 6.5 to 7.4 s |
 
 The second build also had other fixes of the lookups and the provider.
+
+Most of that cost was then removed. The listing spent it in `encoding/json`, which lines with a CID now bypass on both sides. The replacement read the groups of every provided id, and now reads only those of the ids that its list lacks. These are medians of five runs, with ranges, in the same set-up and with under 0.1% stolen:
+
+| Command | 6739bd8b | With the fixes | Without that cost |
+|---|---|---|---|
+| `provide list` | 0.11 s (0.10 to 0.16) | 0.23 s (0.20 to 0.26) | 0.12 s (0.11 to 0.16) |
+| `provide --replace` | 0.86 s (0.72 to 0.89) | 1.29 s (1.24 to 1.51) | 1.00 s (0.90 to 1.01) |
+| `provide` alone | 0.84 s (0.70 to 0.91) | 0.94 s (0.82 to 0.98) | 0.93 s (0.81 to 1.15) |
+
+The last row's difference is within its ranges, and was not traced.

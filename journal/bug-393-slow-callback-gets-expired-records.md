@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Each checks the expiry when it passes a record on, and repeats the lookup if one has expired. Dropping the record would hide a provider that has renewed it. A stream keeps its turn during that lookup, since a second wait could outlast the new result too.
 
-**Tests.** `TestExpiredResultIsLookedUpAgainAtItsTurn`, `TestBlockingOnProviderGetsNoExpiredRecord`, `TestProviderIsNotSentAfterItsExpiry`.
+**Tests.** `TestExpiredResultIsLookedUpAgainAtItsTurn`, `TestBlockingOnProviderGetsNoExpiredRecord`, `TestProviderIsNotSentAfterItsExpiry`, `TestSlowReceiverGetsTheRenewedRecord`.
 
 **Cost.** A further lookup, with its own timeout, if a record expires while the caller blocks.

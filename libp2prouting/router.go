@@ -182,6 +182,13 @@ func (r *Router) announceStream(ctx context.Context, keys []multihash.Multihash)
 //
 // While the network is unavailable or refuses this version, the channel stays open until ctx ends.
 func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) <-chan peer.AddrInfo {
+	return r.streamProviders(ctx, id, count, r.find)
+}
+
+// findFunc is Router.find.
+type findFunc func(ctx context.Context, id cid.Cid, options *wayfern.FindOptions) (wayfern.FindResult, error)
+
+func (r *Router) streamProviders(ctx context.Context, id cid.Cid, count int, find findFunc) <-chan peer.AddrInfo {
 	if count <= 0 || count > node.MaxLimit {
 		count = node.MaxLimit
 	}
@@ -203,7 +210,7 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 			}
 		}
 		for {
-			found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
+			found, err := find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
 			hasExpiredRecord = false
 			for _, provider := range found.Providers {
 				send(provider)
