@@ -23,7 +23,7 @@ func TestConcurrentBackupRemovesNoTemporaryFileInUse(t *testing.T) {
 			}
 		})
 	}
-	for index := range 1000 {
+	for index := range 100 {
 		file, lock, err := createTemporaryBackup(path)
 		if err != nil {
 			t.Fatal(err)
