@@ -950,9 +950,9 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 
 ## Default addresses and unknown parameters
 
-`TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. Not reviewed.
+`TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. A model that did not write the change accepts it. The cases and assertions are the same, and the mock only states what the test assumed: that the host still has its address. Without that rule, the case of another address family fails. The former version fails with the fix in that case alone, and `TestDefaultAddressLeavesALostIPv4Address`, which covers a lost address, fails without the fix.
 
-The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. Not reviewed.
+The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. A model that did not write it accepts it: only the line with the query differs.
 
 ## Unfinished ids, verification and providers' steps in the lab
 
