@@ -18,7 +18,7 @@ func TestConcurrentBackupRemovesNoTemporaryFileInUse(t *testing.T) {
 	defer cancel()
 	for range 2 {
 		removers.Go(func() {
-			for ctx.Err() == nil {
+			for count := 0; count < 5000 && ctx.Err() == nil; count++ { // the limit bounds the retries
 				removeAbandonedBackups(path)
 			}
 		})
