@@ -931,9 +931,15 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 
 | Test | Change | Independent verdict |
 |---|---|---|
-| `TestPendingWithdrawalsSurviveAReopening` | It follows the new arguments of `UpdatePendingWithdrawals`, and also checks a changed row. | Not reviewed. |
-| The mutations "the sending of withdrawals" and "the exception for later announces" | They follow the moved code. The second also removes the serials that holders skip, which are the same exception. | Not reviewed. |
-| `TestEveryMessageRoundTrips`, `TestDecodeRejectsMalformedMessages` | They sort an `Extend`'s key prefixes, and treat its new field and its reply's as extensions. | Not reviewed. |
+| `TestPendingWithdrawalsSurviveAReopening` | It follows the new arguments of `UpdatePendingWithdrawals`, and also checks a changed row. | Stricter. It still checks the removal, the addition and the row that an addition must not replace, and now that a change adds no row. |
+| The mutations "the sending of withdrawals" and "the exception for later announces" | They follow the moved code. The second also removes the serials that holders skip, which are the same exception. | As strict. The checker reports both. Without the provider's own exception alone, `TestManyLaterClaimsNeitherBlockAWithdrawalNorHideAnEarlierOne` fails. |
+| `TestEveryMessageRoundTrips`, `TestDecodeRejectsMalformedMessages` | They sort an `Extend`'s key prefixes, and treat its new field and its reply's as extensions. | As strict. Prefixes must ascend, and the only truncation that is exempt is the valid message without its extension. |
+
+## The latency of a lookup in a hold
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestHoldDoesNotDelayALookupOfStoredContent` | Every link takes 5 ms instead of a random delay. The seed and the limit, twice the calm latency, are the same. | The test was wrong, and the replacement is as strict. A lookup in a hold can take two round trips, also at `6739bd8b`, so the random delays decided: 19.8 ms against a limit of 19.1, with no `WithdrawalCheck` sent. With equal links, 5 of 6 seeds take two round trips at most and one takes three, both at `6739bd8b` and now. The means over those seeds are 15.4 and 15.8 ms. The limit is 23.8 ms, and the test fails with 100 ms if a held lookup waits for the hedge delay, and with 1.6 s if it waits for an absence quorum. |
 
 ## Known issues in the README
 
@@ -953,6 +959,7 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 `TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. A model that did not write the change accepts it. The cases and assertions are the same, and the mock only states what the test assumed: that the host still has its address. Without that rule, the case of another address family fails. The former version fails with the fix in that case alone, and `TestDefaultAddressLeavesALostIPv4Address`, which covers a lost address, fails without the fix.
 
 The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. A model that did not write it accepts it: only the line with the query differs.
+The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. An independent review found it as strict: `withdraw` never read that parameter, and every call for a group still names it.
 
 ## Unfinished ids, verification and providers' steps in the lab
 

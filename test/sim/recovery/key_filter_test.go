@@ -196,6 +196,8 @@ func TestReaderLengthensItsPrefixForADenseFilter(t *testing.T) {
 
 func TestHoldDoesNotDelayALookupOfStoredContent(t *testing.T) {
 	n := simtest.NewNetwork(t, 32, 24, simtest.DisableTimedRepair)
+	// With equal links, the latencies count round trips.
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return 5 * time.Millisecond, true }
 	n.Run(2 * n.Config.MembershipLease)
 	contents := n.Store(n.NewClient, 20)
 	measureMaxLatency := func() (maxLatency time.Duration) {
