@@ -911,15 +911,16 @@ The verdicts are those of a model that did not write the changes.
 
 | Test | Change | Independent verdict |
 |---|---|---|
-| `TestStreamThatWouldOutliveARecordIsIncomplete` | It asserted the abort of [bug 346](bug-346-caches-serve-expired-records.md). `TestNDJSONIsCacheableOnlyIfItsHeadersFollowAllRecords` replaces it. | Not reviewed. |
-| `TestGatewayMergesItsSources`, `TestGatewayForwardsTheNewestValidIPNSRecord` | They expect shorter lifetimes: 0 with an unverified record, and a quarter of an IPNS record's validity. | Not reviewed. |
-| `TestRoutingMapsEveryOutcome`, `TestListThatIsCutShortIsMarkedPartial`, `TestStreamWhoseNewerAddressesFailTheFilterIsPartial` | They run on a simulated clock, which decides whether NDJSON becomes a stream. | Not reviewed. |
-| `TestPartialListIsMarkedAndNotCached` | NDJSON that is sent whole has the mark as a header. | Not reviewed. |
-| `TestNginxCachesTheRepliesToBoxoAndHelia` | It repeats its requests until two are hits, since a slow lookup is not cached. | Not reviewed. |
+| `TestStreamThatWouldOutliveARecordIsIncomplete` | It asserted the abort of [bug 346](bug-346-caches-serve-expired-records.md). `TestNDJSONIsCacheableOnlyIfItsHeadersFollowAllRecords` replaces it. | Accepted. The replacement runs on a simulated clock, and fails if a stream gets a lifetime or the quarter is removed. |
+| `TestGatewayMergesItsSources`, `TestGatewayForwardsTheNewestValidIPNSRecord` | They expect shorter lifetimes: 0 with an unverified record, and a quarter of an IPNS record's validity. | Accepted. Each fails without its rule, and a case still checks a router's `max-age` and `Age`. The second now also checks `Wayfern-Partial`. |
+| `TestRoutingMapsEveryOutcome`, `TestListThatIsCutShortIsMarkedPartial`, `TestStreamWhoseNewerAddressesFailTheFilterIsPartial` | They run on a simulated clock, which decides whether NDJSON becomes a stream. | Accepted. They assert the same, and no longer depend on speed. |
+| `TestPartialListIsMarkedAndNotCached` | NDJSON that is sent whole has the mark as a header. | Weaker: it no longer needed a trailer. Repaired: its lookup waits for the start of the stream, and it fails without the trailer. `TestPartialNDJSONThatIsSentWholeIsMarkedAndNotCached` has the other form. |
+| `TestNginxCachesTheRepliesToBoxoAndHelia` | It repeats its requests until two are hits, since a slow lookup is not cached. | The repetition is needed, but two late hits of one client passed. Repaired: each client needs a hit. |
+| `TestFailedUpstreamNeverGivesAnEmptyList`, `TestUpstreamsLeaveAStreamRoomForVerifiedRecords` | They failed on a busy machine. Only the silent router keeps the timeout of 1 s, and that case accepts the number of either router. The second mock accepts a probe. | Not reviewed. |
 
 ## The return to an earlier release
 
-The reproduction of [bug 367](bug-367-return-step-cannot-work.md) ran the step that has been removed. Its replacement runs the new step, and requires confirmed writes and all ids found. Not reviewed.
+The reproduction of [bug 367](bug-367-return-step-cannot-work.md) ran the step that has been removed. Its replacement runs the new step, and requires confirmed writes and all ids found. A model that did not write it found it weaker: it never read the changelog, so it passed without the fix, and it provided all ids again before it looked for them. It now requires the step in the changelog, and the earlier records before the provider starts. It fails at `6739bd8b`.
 
 `TestHistoryOnFollower` expected a refusal for a view of 10 members after H. It now expects the view then, and the refusal after H + K ([bug 361](bug-361-small-past-disables-filters.md)).
 
@@ -952,7 +953,7 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 
 ## Certificates after a revocation
 
-`TestRevocationExpelsServersUntilTheyHaveALaterCertificate` and `TestRunningServerIsRevokedAndCertifiedAgain` wait for `clock_tolerance` before they issue the later certificate ([bug 396](bug-396-fast-clock-escapes-revocation.md)). Not reviewed.
+`TestRevocationExpelsServersUntilTheyHaveALaterCertificate` and `TestRunningServerIsRevokedAndCertifiedAgain` wait for `clock_tolerance` before they issue the later certificate ([bug 396](bug-396-fast-clock-escapes-revocation.md)). A model that did not write that change accepted it: the refusals are the same, and a slow machine only lengthens the wait. `TestRevocationCoversACertificateFromAFastClock` fails without the margin, and `TestRevokedCertificateExpelsAServerThatWasListedWithoutIt` with a doubled one.
 
 ## Default addresses and unknown parameters
 
