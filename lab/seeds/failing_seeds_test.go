@@ -1,6 +1,10 @@
 package seeds
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/knownbug"
+)
 
 // newSeedCheck runs seed, and returns the assertion that it has violated no promise.
 func newSeedCheck(t *testing.T, seed uint64) func(testing.TB) {
@@ -34,4 +38,9 @@ func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {
 func TestSeedReportsResumedV1WritesOnlyOnceProvidersFollowThem(t *testing.T) {
 	t.Parallel()
 	newSeedCheck(t, 4121070)(t)
+}
+
+func TestSeedWithSlowRepairStreamsNoWithdrawnRecord(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 444, newSeedCheck(t, 4361192))
 }
