@@ -2,22 +2,29 @@ package httpapi
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
 	"os"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
 )
 
-// maxSpoolMemory is the bytes of unread ids, about 29,000, from which an idSpool uses a file.
-const maxSpoolMemory = 1 << 20
+const (
+	// maxSpoolMemory is the bytes of unread ids, about 29,000, from which an idSpool uses a file.
+	maxSpoolMemory = 1 << 20
+	// minSpoolFreeSize is the free space that the file leaves to the stores and the catalog.
+	minSpoolFreeSize = 1 << 30
+)
 
-// idSpool is a FIFO queue of any number of CIDs, for one producer that never waits and one consumer.
+// idSpool is a FIFO queue of any number of CIDs, for one producer and one consumer. The producer waits only for disk space.
 type idSpool struct {
 	// directory gets the file, which has no name.
-	directory string
+	directory   string
+	minFreeSize uint64
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -27,10 +34,12 @@ type idSpool struct {
 	tail                    []byte
 	// endErr is nil until the producer has ended, and io.EOF if it had no error.
 	endErr error
+	// isAbandoned means that the consumer has ended.
+	isAbandoned bool
 }
 
 func newIDSpool(directory string) *idSpool {
-	s := &idSpool{directory: directory}
+	s := &idSpool{directory: directory, minFreeSize: minSpoolFreeSize}
 	s.changed = sync.NewCond(&s.mutex)
 	return s
 }
@@ -58,6 +67,15 @@ func (s *idSpool) addID(id cid.Cid) error {
 	defer s.mutex.Unlock()
 	s.changed.Signal()
 	if s.tail = append(s.tail, id.KeyString()...); len(s.tail) < maxSpoolMemory {
+		return nil
+	}
+	if usage, err := vfs.Default.GetDiskUsage(cmp.Or(s.directory, os.TempDir())); err == nil && usage.AvailBytes < s.minFreeSize {
+		for len(s.tail) >= maxSpoolMemory/2 && !s.isAbandoned {
+			s.changed.Wait()
+		}
+		if s.isAbandoned {
+			return io.ErrClosedPipe
+		}
 		return nil
 	}
 	if err := s.writeTail(); err != nil {
@@ -95,6 +113,7 @@ func (s *idSpool) Read(data []byte) (count int, err error) {
 	if s.readOffset == s.writeOffset {
 		count = copy(data, s.tail)
 		s.tail = s.tail[count:]
+		s.changed.Signal()
 		return count, nil
 	}
 	count, err = s.file.ReadAt(data[:min(int64(len(data)), s.writeOffset-s.readOffset)], s.readOffset)
@@ -117,6 +136,14 @@ func (s *idSpool) readIDs(yield func(cid.Cid, error) bool) {
 			return
 		}
 	}
+}
+
+// abandon ends a wait of the producer, once the consumer has ended.
+func (s *idSpool) abandon() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isAbandoned = true
+	s.changed.Signal()
 }
 
 // closeFile must follow the ends of the producer and the consumer.

@@ -75,6 +75,7 @@ func (l *listRequest) interruptRead() {
 func (l *listRequest) stopReading() {
 	if l.spool != nil {
 		l.interruptRead()
+		l.spool.abandon()
 		l.reader.Wait()
 		l.spool.closeFile()
 	}
