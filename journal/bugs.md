@@ -426,8 +426,25 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [420](bug-420-seeds-miss-the-definite-rate.md) | random fault schedules miss the target for definite answers | open |
 | [421](bug-421-coordinator-snapshot-blocks.md) | loading a production snapshot blocks a coordinator | open |
 | [422](bug-422-slower-reads-and-small-providers.md) | prefix reads after a bulk announce and small providers became slower | open |
-| [423](bug-423-lab-passes-unjudged-runs.md) | the lab prints PASS for runs that it has not fully judged | open |
-| [424](bug-424-lab-crashes-skip-verification.md) | crashes in the lab no longer exercise verification | open |
+| [423](bug-423-lab-passes-unjudged-runs.md) | the lab prints PASS for runs that it has not fully judged | fixed |
+| [424](bug-424-lab-crashes-skip-verification.md) | crashes in the lab no longer exercise verification | fixed |
 | [425](bug-425-weak-tests.md) | some tests are weaker than they look | open |
+| [426](bug-426-earlier-claims-wait-for-a-quorum.md) | earlier claims stayed findable while a withdrawal lacked its quorum | fixed |
 | [427](bug-427-kept-id-counts-as-withdrawn.md) | a withdrawal from a group counted a queued id that another group keeps | fixed |
 | [428](bug-428-backup-of-a-restored-catalog-counts-as-young.md) | a backup of a restored catalog counted as young before its withdrawals were adopted | fixed |
+| [429](bug-429-overlapping-backups-leave-empty-file.md) | overlapping backups left an empty file | fixed |
+| [430](bug-430-zero-filled-tail-withdraws-ids.md) | a file with a zero-filled tail counted as a whole list | fixed |
+| [431](bug-431-resumed-put-withdraws-first-part.md) | a resumed upload withdrew the first part of its list | fixed |
+| [432](bug-432-table-damage-starts-no-repair.md) | a truncated table under a running server started no repair | fixed |
+| [433](bug-433-corrupt-state-ends-serve.md) | a corrupt membership state ended `serve` | fixed |
+| [434](bug-434-rebuild-readmits-a-revoked-certificate.md) | a rebuild readmitted a server with a revoked certificate | fixed |
+| [435](bug-435-ring-caches-incomplete-ipns.md) | a cache in a ring of gateways kept an incomplete IPNS answer | fixed |
+| [436](bug-436-proxy-hides-a-broken-pin.md) | a proxy hid a broken pin from the connector | fixed |
+| [437](bug-437-restart-forgets-the-shared-cap.md) | after servers restarted, upgraded clients outweighed cut-off old ones | fixed |
+| [438](bug-438-departed-clients-dilute-a-subnet.md) | departed clients lowered the weight of their subnet's running ones | fixed |
+| [439](bug-439-cached-ndjson-has-a-withdrawn-record.md) | a cached NDJSON response had a withdrawn record | fixed |
+| [440](bug-440-connector-announces-a-lost-block.md) | the connector kept announcing a pinned block that Kubo had lost | fixed |
+| [441](bug-441-copies-restored-at-once.md) | the upgrade's copies left the fourth release without a leader | fixed |
+| [442](bug-442-list-spool-fills-disk.md) | an endless list could fill the data disk | fixed |
+| [444](bug-444-slow-repair-streams-withdrawn-records.md) | on saturated machines, returning servers stream withdrawn records beyond a repair interval | open |
+| [445](bug-445-resent-claim-follows-the-withdrawal.md) | a claim that a restart resends arrives after its id's withdrawal | open |
