@@ -15,13 +15,21 @@ import (
 // before a withdrawal at expiry, from a run whose catalog is lost, or in place of one that a full key refused. They name those,
 // and the provider adds a pending withdrawal for each that is authentic and does not belong to a later announce.
 
-// noteRemovalAtExpiry follows such a removal. The running announces may still send the claims of its ids.
+// noteRemovalAtExpiry follows such a removal. The running announces and renewals may still send the claims of its ids.
 func (p *Provider) noteRemovalAtExpiry() {
 	p.withdrawals.overtakenRows = slices.Collect(p.backlog.Select(backlog.Sending, wholeCatalog))
+	for _, r := range p.rotations {
+		if r != nil && r.pageState == pageRunning {
+			r.pageState = pageOvertaken
+		}
+	}
 }
 
 // findFirstOvertakenSerial returns at most the serial of any claim that has left the catalog at expiry and may yet reach holders, or 0.
 func (p *Provider) findFirstOvertakenSerial() (serial uint64) {
+	if slices.ContainsFunc(p.rotations[:], func(r *rotation) bool { return r != nil && r.pageState == pageOvertaken }) {
+		return backlog.AllSerials.First
+	}
 	for row := range p.backlog.Select(backlog.Sending, wholeCatalog) {
 		if slices.Contains(p.withdrawals.overtakenRows, row) {
 			serial = backlog.GetEarlier(serial, row.Serials.First)

@@ -23,6 +23,16 @@ const (
 	minResendPageSize = 64
 )
 
+// pageState says whether a rotation may be sending ids that have left the catalog.
+type pageState uint8
+
+const (
+	pageIdle pageState = iota
+	pageRunning
+	// pageOvertaken is pageRunning after a withdrawal at expiry.
+	pageOvertaken
+)
+
 // rotation renews the catalog in one keyspace, a page at a time, evenly over the
 // re-announce interval. What is not confirmed goes to the backlog.
 type rotation struct {
@@ -31,6 +41,8 @@ type rotation struct {
 	timer *host.Timer
 	// dueTime is that of the page that is awaited or under way, or 0.
 	dueTime int64
+	// pageState is that of the page that is being loaded or written.
+	pageState pageState
 	// hasPushed means that holders lacked records of the last page.
 	hasPushed bool
 	// hasFailed means that the last page could not be prepared.
@@ -222,7 +234,7 @@ func (r *rotation) isRemoved() bool { return r.provider.rotations[r.version] != 
 
 func (r *rotation) step() {
 	p := r.provider
-	switch {
+	switch r.pageState = pageIdle; {
 	case r.isRemoved():
 		return
 	case p.Catalog.GetCount() == 0 && !p.backlog.Has(backlog.Sending|backlog.Failed, wholeCatalog):
@@ -291,6 +303,7 @@ func (r *rotation) seekPage(start uint64) {
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
 			r.setSplitSerial(backlog.GetEarlier(r.provider.findLongTransfer(r.version), r.firstUnconvertedSerial))
+			r.pageState = pageRunning
 			r.load(offset, pageSize, r.renewPage)
 		}
 	})

@@ -139,6 +139,37 @@ func TestWithdrawalHidesAnEarlierClaimThatIsStillBeingSent(t *testing.T) {
 	expectNoLiveCopy(n, contents[1:])
 }
 
+// The holders have lost the first claim, so its renewal sends it again.
+func TestWithdrawalHidesAnEarlierClaimThatARenewalIsSending(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseMinuteInterval)
+	provider, isDropping, storeCount := n.OldClient, true, 0
+	contents := n.Store(provider, 3)
+	for _, server := range n.GetServers() {
+		if err := server.Disk.Stores[simtest.OldVersion].Delete(keyspace.FullSet()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isStore := request.(*wire.Store)
+		if isStore {
+			storeCount++
+		}
+		return isStore && isDropping
+	})
+	if !n.WaitUntil(2*time.Minute, func() bool { return storeCount > 0 }) {
+		t.Fatal("no renewal has sent a record")
+	}
+	n.WithdrawAtExpiry(provider, contents[1:])
+	provider.Peer.Provide(contents[1:], time.Minute, func([]announce.Result, error) {})
+	n.Withdraw(provider, contents[1:])
+	n.Run(2 * time.Second)
+	isDropping = false
+	n.Run(30 * time.Second)
+	n.ExpectFound(contents[:1], provider)
+	waitUntilWithdrawn(n, provider)
+	expectNoLiveCopy(n, contents[1:])
+}
+
 func TestEarlierClaimsAreHiddenWhileTheWithdrawalLacksItsQuorum(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
 	provider := n.OldClient
