@@ -45,10 +45,9 @@ func (p *Provider) renewIfRestored() error {
 	return nil
 }
 
-// IsAdoptingWithdrawals reports whether a restored catalog may still have ids that were withdrawn before this run.
-func (p *Provider) IsAdoptingWithdrawals() bool {
-	return p.restoreSequence != nil || slices.Contains(p.adoptionStates[:], adoptionRunning)
-}
+// IsAdoptingWithdrawals reports whether a catalog that is known to be restored has yet to be renewed,
+// so that it may still have ids that were withdrawn before this run.
+func (p *Provider) IsAdoptingWithdrawals() bool { return p.restoreSequence != nil }
 
 // adoptionState is the progress of this run's pass over a retained keyspace.
 type adoptionState uint8

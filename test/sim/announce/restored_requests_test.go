@@ -64,6 +64,28 @@ func TestRequestInABackupDoesNotUndoALaterWithdrawal(t *testing.T) {
 	n.ExpectFound(contents[2:], provider)
 }
 
+func stepBackToV1Writes(n *simtest.Network) {
+	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
+		n.MustExecute(policy.CommandStepBack)
+		n.WaitForReportedPhase(phase)
+	}
+	n.MustExecute(policy.CommandResumeOldWrites)
+	n.WaitForPolicy("v1 alone is required", func(p *policy.Policy) bool { return p.Required == keyspace.NewVersions(simtest.OldVersion) })
+	n.Run(2 * n.Config.MembershipLease)
+}
+
+func dropV2Writes(n *simtest.Network) {
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		switch request := request.(type) {
+		case *wire.Extend:
+			return request.Context.Keyspace == simtest.NewVersion
+		case *wire.Store:
+			return request.Context.Keyspace == simtest.NewVersion
+		}
+		return false
+	})
+}
+
 // restoreOldProviderAfterStepsBack withdraws half of some ids in new-only, and restores their catalog in serve-both.
 func restoreOldProviderAfterStepsBack(n *simtest.Network, copyDisk func(*simulation.Disk) simulation.Disk) (withdrawn, kept [][]byte) {
 	n.WaitForNewOnly()
@@ -74,13 +96,7 @@ func restoreOldProviderAfterStepsBack(n *simtest.Network, copyDisk func(*simulat
 	backup := copyDisk(&provider.Disk)
 	withdrawAndWait(n, provider, contents[:3])
 	provider.Crash()
-	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
-		n.MustExecute(policy.CommandStepBack)
-		n.WaitForReportedPhase(phase)
-	}
-	n.MustExecute(policy.CommandResumeOldWrites)
-	n.WaitForPolicy("v1 alone is required", func(p *policy.Policy) bool { return p.Required == keyspace.NewVersions(simtest.OldVersion) })
-	n.Run(2 * n.Config.MembershipLease)
+	stepBackToV1Writes(n)
 	provider.Disk = backup
 	provider.Start()
 	return contents[:3], contents[3:]
@@ -115,19 +131,27 @@ func TestUndetectedRestoreAdoptsWithdrawalsThatOnlyV2Has(t *testing.T) {
 func TestRestoredOldProviderWritesNoWithdrawnIDToV1(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
 	withdrawn, _ := restoreOldProviderAfterStepsBack(n, (*simulation.Disk).CopyFiles)
-	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
-		switch request := request.(type) {
-		case *wire.Extend:
-			return request.Context.Keyspace == simtest.NewVersion
-		case *wire.Store:
-			return request.Context.Keyspace == simtest.NewVersion
-		}
-		return false
-	})
+	dropV2Writes(n)
 	hasLiveCopy := n.RunUntil(10*time.Second, func() bool { return countLiveCopies(n, withdrawn) > 0 })
 	knownbug.ExpectFailure(t, 386, func(t testing.TB) {
 		if hasLiveCopy {
 			t.Error("a withdrawn id had a live copy before its withdrawal was adopted")
 		}
 	})
+}
+
+// The pass over v2 is repeated for a record lifetime, since v2 answers no write. Backups would count as old for that long.
+func TestRestartDuringTheFillOfV1DoesNotCountAsARestore(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	n.WaitForNewOnly()
+	n.Run(2 * n.Config.MembershipLease)
+	n.Store(n.OldClient, 6)
+	n.Run(3 * n.Config.ProbeInterval)
+	n.OldClient.Crash()
+	stepBackToV1Writes(n)
+	dropV2Writes(n)
+	n.OldClient.Start()
+	if n.RunUntil(10*time.Second, n.OldClient.Peer.GetProvider().IsAdoptingWithdrawals) {
+		t.Error("IsAdoptingWithdrawals returned true for a catalog that was never restored")
+	}
 }
