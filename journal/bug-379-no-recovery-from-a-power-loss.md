@@ -9,3 +9,5 @@ State: open
 **Cause.** Not traced. Most failures name 17 to 19 replicas that are restarting or repairing. A few servers left around the power loss, so part of it is [bug 149](bug-149-slow-recovery.md).
 
 **Test.** Only a run at that size shows it, which `make test` does not include.
+
+A [smaller run](bug-377-catch-up-does-not-end.md#verification-after-a-power-loss) recovers if all servers return, and stalls if one is missing.
