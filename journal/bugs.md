@@ -446,5 +446,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [440](bug-440-connector-announces-a-lost-block.md) | the connector kept announcing a pinned block that Kubo had lost | fixed |
 | [441](bug-441-copies-restored-at-once.md) | the upgrade's copies left the fourth release without a leader | fixed |
 | [442](bug-442-list-spool-fills-disk.md) | an endless list could fill the data disk | fixed |
+| [443](bug-443-unrestored-backup-counts-as-old.md) | the backup of a provider that was never restored counted as old | fixed |
 | [444](bug-444-slow-repair-streams-withdrawn-records.md) | on saturated machines, returning servers stream withdrawn records beyond a repair interval | open |
 | [445](bug-445-resent-claim-follows-the-withdrawal.md) | a claim that a restart resends arrives after its id's withdrawal | fixed |

@@ -75,3 +75,18 @@ Reads of one key and first contacts differed by under a fifth in the first round
 ## Unreadable directories
 
 A store whose directory or `MARKER` was unreadable blocked every start. The tester's loop device returned `ENOMEM` there, so it is not known what `EIO` does.
+
+## Leads of the testers of the fixes since the fourth release
+
+Models reported these, and nobody has traced them. They come from reading unless they say "seen".
+
+| Area | Lead |
+|---|---|
+| Withdrawals | A replica that is still catching up counts as a witness in a `WithdrawalCheck`. An earlier claim that was never `STORED` is missed if none of its holders answers. A failed walk marks v2 unusable, so a restored catalog's withdrawal may skip it. A call of over 256 ids waits behind a bulk one. One long-pending withdrawal keeps later ids with full keys from reusing stored claims. |
+| Backups | A young backup that is restored, but first started days later, gets no check. A restore judges a backup's age by the local clock, and as root it leaves a catalog that the service's user cannot open. |
+| Clocks | After all clocks step back, a future policy timestamp may outlast the wait for new-only. A revoking machine whose clock is behind by over ε is not noticed. |
+| Admission | A revoked server's credential lets it copy v1 records for H. `membership list` hides certified servers that stopped over an hour ago. Coordinators of the fourth release skip the former members of a rebuild. |
+| Lookups | Seen: with 5,000 providers of one id in two keyspaces, calm lookups end partial after 3 s. Seen: with all servers down, `find --from-file --timeout 100ms` takes 3 to 9 s. |
+| Gateways | nginx with HTTP/1.1 drops the trailer `Wayfern-Partial` of a stream. Unverified providers can precede signed ones once a lookup has taken 2 s. The connector withdraws an id of `wayfern provide` that Kubo never had. |
+| Calls | Seen: with a repeated `cids` key, `withdraw` applies only one. `unprovide` withdraws the first id of a joined, commented line before it reports the error. Seen: `--api 0.0.0.0:PORT` also listens on IPv6. |
+| Servers | A push to a full server ends at its first refusal. Seen: with 7 of 12 stores restored, a server was still copying after 90 s, and named no remedy. Seen once: a store of 1.4 GB had freed no space 2 minutes after 1.5 million records expired. An old server that joins during an election can stand for a missing one. |

@@ -11,6 +11,8 @@ import (
 func TestOldSoftwareIsToldHowToRestoreInNewOnly(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, "--servers 8 --clients 1 --coordinators 1 --new-only")
+	network.runOperatorCommand("migration", "hold") // the old client would cause a step back
+	network.waitForPhase("new-only")
 	provider, id, path := network.addPeers(roleClient, oldVersion, 1)[0], newCID(), filepath.Join(t.TempDir(), "backup")
 	provideCIDs(t, provider, id)
 	expectOutput(t, provider, 0, "", "provide", "backup", path)
