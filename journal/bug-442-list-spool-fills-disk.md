@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** That fix removed the back-pressure on the caller.
 
-**Fix.** With under 1 GiB free, the peer reads on only as fast as it uses the ids. A fixed size would have limited lists on disks that have room.
+**Fix.** With under 1 GiB free, the peer reads on only as fast as it uses the ids. That caused [bug 446](bug-446-find-list-deadlocks-on-a-small-disk.md), whose fix changes the rule. A fixed size would have limited lists on disks that have room.
 
 **Tests.** `TestEndlessListTakesNoSpaceOnANearlyFullDisk` fails without the fix.
 

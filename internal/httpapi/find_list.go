@@ -55,7 +55,7 @@ func (a *api) findList(w http.ResponseWriter, r *http.Request) {
 	}
 	last := findLine{FindCounts: &FindCounts{}}
 	// A caller may send its whole list before it reads a result.
-	err = a.peer.FindStream(r.Context(), list.readAhead(a.config.SpoolDirectory), lookup.Options{Timeout: timeout}, func(result node.StreamedResult) {
+	err = a.peer.FindStream(r.Context(), list.readAhead(a.config.SpoolDirectory, true), lookup.Options{Timeout: timeout}, func(result node.StreamedResult) {
 		last.AddOutcome(result.Outcome)
 		list.writeLine(newFindResponse(result.CID.String(), result.Result))
 	})

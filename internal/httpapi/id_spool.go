@@ -3,9 +3,11 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"os"
 	"sync"
 
@@ -16,15 +18,19 @@ import (
 const (
 	// maxSpoolMemory is the bytes of unread ids, about 29,000, from which an idSpool uses a file.
 	maxSpoolMemory = 1 << 20
-	// minSpoolFreeSize is the free space that the file leaves to the stores and the catalog.
-	minSpoolFreeSize = 1 << 30
+	// The file leaves half of the initial free space to the stores and the catalog, within these bounds.
+	minSpoolReserve, maxSpoolReserve = 64 << 20, 1 << 30
 )
+
+var errSpoolFull = errors.New("the peer's disk has too little free space to buffer the list; free some, or split the list")
 
 // idSpool is a FIFO queue of any number of CIDs, for one producer and one consumer. The producer waits only for disk space.
 type idSpool struct {
 	// directory gets the file, which has no name.
 	directory   string
 	minFreeSize uint64
+	// consumerAwaitsEnd means that the consumer may block until the producer has ended, so that must not wait.
+	consumerAwaitsEnd bool
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -39,9 +45,22 @@ type idSpool struct {
 }
 
 func newIDSpool(directory string) *idSpool {
-	s := &idSpool{directory: directory, minFreeSize: minSpoolFreeSize}
-	s.changed = sync.NewCond(&s.mutex)
+	s := &idSpool{directory: directory}
+	s.changed, s.minFreeSize = sync.NewCond(&s.mutex), getSpoolReserve(s.getFreeSize())
 	return s
+}
+
+func getSpoolReserve(freeSize uint64) uint64 {
+	return min(max(freeSize/2, minSpoolReserve), maxSpoolReserve)
+}
+
+// getFreeSize returns math.MaxUint64 if the file system reports none.
+func (s *idSpool) getFreeSize() uint64 {
+	usage, err := vfs.Default.GetDiskUsage(cmp.Or(s.directory, os.TempDir()))
+	if err != nil {
+		return math.MaxUint64
+	}
+	return usage.AvailBytes
 }
 
 // addIDs is the producer. It ends at the first error of ids or of the file.
@@ -69,7 +88,10 @@ func (s *idSpool) addID(id cid.Cid) error {
 	if s.tail = append(s.tail, id.KeyString()...); len(s.tail) < maxSpoolMemory {
 		return nil
 	}
-	if usage, err := vfs.Default.GetDiskUsage(cmp.Or(s.directory, os.TempDir())); err == nil && usage.AvailBytes < s.minFreeSize {
+	if s.getFreeSize() < s.minFreeSize {
+		if s.consumerAwaitsEnd {
+			return errSpoolFull
+		}
 		for len(s.tail) >= maxSpoolMemory/2 && !s.isAbandoned {
 			s.changed.Wait()
 		}

@@ -57,8 +57,10 @@ func (l *listRequest) readIDs(yield func(cid.Cid, error) bool) {
 }
 
 // readAhead is readIDs that receives the whole body however slowly the ids are consumed.
-func (l *listRequest) readAhead(spoolDirectory string) iter.Seq2[cid.Cid, error] {
+// writesResults means that the consumer calls writeLine, which waits for the start of the response.
+func (l *listRequest) readAhead(spoolDirectory string, writesResults bool) iter.Seq2[cid.Cid, error] {
 	l.spool = newIDSpool(spoolDirectory)
+	l.spool.consumerAwaitsEnd = writesResults && !l.isStarted()
 	l.reader.Go(func() {
 		l.spool.addIDs(l.readIDs)
 		_, _ = io.Copy(io.Discard, l.request.Body) // the index of a CARv2 file, or what follows an error

@@ -101,7 +101,7 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	list.hasWriteTimeout.Store(true) // a replacement that blocks here would block the next
 	ids, withdrawnCount, isReplacement := iter.Seq2[cid.Cid, error](list.readIDs), 0, r.Method == http.MethodPut
 	if isReplacement && !list.isStarted() { // it may have to wait, and can report that only after the body
-		ids = list.readAhead(a.config.SpoolDirectory)
+		ids = list.readAhead(a.config.SpoolDirectory, false)
 	}
 	multihashes := func(yield func([]byte, error) bool) {
 		for id, err := range ids {
