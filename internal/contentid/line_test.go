@@ -63,6 +63,15 @@ func TestNameOrCommentMayBeACID(t *testing.T) {
 	}
 }
 
+func TestListWithAZeroFilledHoleHasABadLine(t *testing.T) {
+	for _, start := range []string{"added " + otherCID + " pho", "# comm"} {
+		_, errs := readAll(strings.NewReader(start + strings.Repeat("\x00", 4096) + "to.jpg\n" + cidV0 + "\n"))
+		if len(errs) != 1 || !errors.Is(errs[0], errZeroBytes) {
+			t.Errorf("zeros after %q: got errors %v, expected one that names them", start, errs)
+		}
+	}
+}
+
 func TestListWithAZeroFilledTailHasABadLine(t *testing.T) {
 	for _, lastLine := range []string{"added " + otherCID + " pho", otherCID + " recursive si", "# comm", ""} {
 		_, errs := readAll(strings.NewReader(cidV0 + "\n" + lastLine + strings.Repeat("\x00", 100)))

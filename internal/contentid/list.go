@@ -24,7 +24,7 @@ const (
 	maxHeaderLineNumber = 10
 )
 
-var errZeroBytes = fmt.Errorf("%w: the line ends with a zero byte, as in a file that was not written completely, or in UTF-16 without a byte order mark", ErrInvalid)
+var errZeroBytes = fmt.Errorf("%w: the line has a zero byte, as in a file that was not written completely, or in UTF-16 without a byte order mark", ErrInvalid)
 
 // numberColumn matches a header whose first column is named "#".
 var numberColumn = regexp.MustCompile(`^"?#"?[,;\t]`)
@@ -57,7 +57,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 				yield(cid.Undef, fmt.Errorf("read line %d: %w", lineNumber, err))
 				return
 			}
-			if strings.HasSuffix(line, "\x00") { // a name or a comment would absorb them
+			if strings.Contains(line, "\x00") { // a name or a comment would absorb them
 				if !yield(cid.Undef, fmt.Errorf("line %d: %w", lineNumber, errZeroBytes)) {
 					return
 				}
