@@ -972,3 +972,12 @@ The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 
 ## Verdicts on the tests of filters and renewals
 
 A model that had not written them found the replacements of `TestSuccessorsInheritTheMarkOfAFullFilter`, `TestHistoryOnFollower` and the case of one survivor justified, and the exemption of extensions from `TestDecodeRejectsMalformedMessages` necessary, but each looser than it had to be. So the first now asserts that successors pull, `TestHistoryOfAFullReplicaSetEndsAtTheHorizon` has the former refusal, one survivor must end `UNAVAILABLE`, and only the cut just before an extension is exempt.
+
+## Timeouts and mocks in the tests of upstream routers
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestFailedUpstreamNeverGivesAnEmptyList` | The routers' timeout is an hour instead of 1 s. The silent router keeps 1 s, and its 503 may name either router. | Accepted. The 12 other cases are stricter, since a timeout can no longer stand in for their errors, and they fail if the message has the wrong number. The silent case no longer checks that number, which the same line writes. It fails if a timeout counts as an answer, and hangs without the timeout. On a machine where the healthy router times out too, it passes for either reason. |
+| `TestUpstreamsLeaveAStreamRoomForVerifiedRecords`, `TestUnverifiedRecordFollowsTheSignedOneAndIsNotCached` | The mock router signals its first answer only, since a probe may follow. | Accepted; the assertions are the same. The first fails without the room for signed records, and the second if unverified records are released at once. |
+
+A model that had not written the change made these mutations. Without them, the three tests passed 10 of 10 runs under load.
