@@ -449,3 +449,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [443](bug-443-unrestored-backup-counts-as-old.md) | the backup of a provider that was never restored counted as old | fixed |
 | [444](bug-444-slow-repair-streams-withdrawn-records.md) | on saturated machines, returning servers stream withdrawn records beyond a repair interval | open |
 | [445](bug-445-resent-claim-follows-the-withdrawal.md) | a claim that a restart resends arrives after its id's withdrawal | fixed |
+| [446](bug-446-find-list-deadlocks-on-a-small-disk.md) | a long `find-list` deadlocked with under 1 GiB free | fixed |
+| [447](bug-447-zero-filled-hole-withdraws-ids.md) | a list with a zero-filled hole counted as whole | fixed |
+| [448](bug-448-silent-pin-verify-stops-announces.md) | a proxy's timeout of `pin/verify` stopped the announces of MFS | fixed |
+| [450](bug-450-transparent-proxy-hides-a-broken-pin.md) | a proxy that keeps Kubo's `Server` header hides a broken pin | open |

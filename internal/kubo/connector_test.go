@@ -22,6 +22,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -331,6 +332,34 @@ func TestBrokenPinIsNoticedBehindAProxyThatDropsTrailers(t *testing.T) {
 		if peer.listNames() != expected {
 			t.Errorf("with the Server header %q, the peer provides %q, expected %q", server, peer.listNames(), expected)
 		}
+	}
+}
+
+func TestBrokenPinIsNoticedBehindAProxyThatKeepsTheServerHeader(t *testing.T) {
+	peer := newMockPeer("")
+	storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{
+		"config/show": respondWith(`{"Provide": {"Strategy": "pinned"}}`),
+		"pin/ls": func(w http.ResponseWriter, r *http.Request) { // the listing of all blocks ends at m, without its trailer
+			w.Header().Set("Server", "kubo/0.43.1")
+			writeListing(w, "Cid", map[string]string{"all": "mc", "recursive": "mc"}[r.FormValue("type")])
+		},
+		"pin/verify": func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Cid", "m") },
+	}).runPass(t.Context()))
+	knownbug.ExpectFailure(t, 450, func(t testing.TB) {
+		if !strings.Contains(peer.listNames(), "d") {
+			t.Errorf("the peer provides %q, expected d, which the intact pin c links to", peer.listNames())
+		}
+	})
+}
+
+func TestProxyTimeoutOfPinVerifyStopsNoAnnounce(t *testing.T) {
+	peer := newMockPeer("")
+	err := newTestConnector(t, peer, map[string]http.HandlerFunc{
+		"config/show": respondWith(`{"Provide": {"Strategy": "pinned+mfs"}}`),
+		"pin/verify":  func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) },
+	}).runPass(t.Context())
+	if err != nil || peer.listNames() != "abcd" {
+		t.Errorf("the peer provides %q after the error %v, expected abcd and none", peer.listNames(), err)
 	}
 }
 

@@ -55,13 +55,16 @@ func newPinQuery(pinType string) url.Values { return url.Values{"type": {pinType
 // listPinned falls back on a call for each pin if one of them has a block that Kubo cannot read.
 func (c *rpcClient) listPinned(ctx context.Context, handle func([]byte) error) error {
 	err := c.newListing("pin/ls", newPinQuery("all"))(ctx, handle)
-	if err == nil && c.isProxied { // pin/ls reports that block only in a trailer, which nginx drops
-		err = c.streamValues(ctx, "pin/verify", url.Values{"quiet": {"true"}}, func(rpcValue) error { return rpcError("a pin is broken") })
-	}
-	if !isReported(err) {
+	// pin/ls reports that block only in a trailer, which nginx drops.
+	if mayBeCut := isReported(err) || err == nil && c.isProxied && c.verifyPins(ctx) != nil; !mayBeCut {
 		return err
 	}
 	return runListings(ctx, handle, c.newListing("pin/ls", newPinQuery("direct")), c.newDAGListing("pin/ls", newPinQuery("recursive")))
+}
+
+// verifyPins fails if a pin is broken. Otherwise Kubo is silent until the end, so it also fails at a proxy's timeout.
+func (c *rpcClient) verifyPins(ctx context.Context) error {
+	return c.streamValues(ctx, "pin/verify", url.Values{"quiet": {"true"}}, func(rpcValue) error { return errors.New("a pin is broken") })
 }
 
 // listTopics passes the keys under which Kubo announces its pubsub topics, including
