@@ -453,3 +453,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [447](bug-447-zero-filled-hole-withdraws-ids.md) | a list with a zero-filled hole counted as whole | fixed |
 | [448](bug-448-silent-pin-verify-stops-announces.md) | a proxy's timeout of `pin/verify` stopped the announces of MFS | fixed |
 | [450](bug-450-transparent-proxy-hides-a-broken-pin.md) | a proxy that keeps Kubo's `Server` header hides a broken pin | open |
+| [453](bug-453-earlier-claim-only-in-v2.md) | a withdrawal missed an earlier claim that only v2 had | fixed |

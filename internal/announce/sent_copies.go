@@ -141,6 +141,12 @@ func (p *Provider) mayHaveCopies(version keyspace.Version, serial uint64) bool {
 	return p.isRequired(version) || serial <= bounds.lastSerial && !p.hasPassed(bounds.expiry) || p.hasUnsavedConversions(version)
 }
 
+// mayHaveEarlierClaims reports whether version may have claims for any id, whatever its present serial. It
+// omits the base keyspace, to which a search would reveal the regions of ids that were never written there.
+func (p *Provider) mayHaveEarlierClaims(version keyspace.Version) bool {
+	return version != keyspace.BaseVersion && !p.hasPassed(p.sentCopies.bounds[version].expiry)
+}
+
 // mayHaveUnknownCopies reports whether another run may have sent the claim with serial to version.
 func (p *Provider) mayHaveUnknownCopies(version keyspace.Version, serial uint64, isOfCatalog bool) bool {
 	unknown := p.sentCopies.unknown

@@ -63,11 +63,11 @@ func (g *withdrawalPage) send(done func(failed []uint64)) {
 }
 
 // isAwaited reports whether version has yet to confirm withdrawal. Unless this catalog may have
-// sent the record there, it is needed only for the claims of other runs, and only if it has servers.
+// sent the record there, it is needed only for the id's other claims, and only if it has servers.
 func (g *withdrawalPage) isAwaited(version keyspace.Version, withdrawal *store.PendingWithdrawal) bool {
-	p, serial := g.provider, withdrawal.Serial
+	p, serial, isOfCatalog := g.provider, withdrawal.Serial, withdrawal.NextSerial != 0
 	return !withdrawal.Confirmed.Contains(version) && (p.mayHaveCopies(version, serial) ||
-		!g.unusable.Contains(version) && (p.isWritten(version) || p.mayHaveUnknownCopies(version, serial, withdrawal.NextSerial != 0)))
+		!g.unusable.Contains(version) && (p.isWritten(version) || isOfCatalog && p.mayHaveEarlierClaims(version) || p.mayHaveUnknownCopies(version, serial, isOfCatalog)))
 }
 
 func (g *withdrawalPage) selectItems(version keyspace.Version) (items []store.Provided) {

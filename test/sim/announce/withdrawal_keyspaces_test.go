@@ -197,3 +197,23 @@ func TestUnconvertedWithdrawalEndsWithItsRecords(t *testing.T) {
 		t.Errorf("the status is %+v at %v, expected pending withdrawals for about the lifetime of %v", provider.Peer.GetStatus().Provider, n.Elapsed(), lifetime)
 	}
 }
+
+// The last claim is never sent to v2, and v1 cannot name the first one.
+func TestDowngradedProviderWithdrawsAnEarlierClaimThatOnlyV2Has(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 12, simtest.UseProductionLifetime)
+	provider := n.NewClient
+	contents := n.Store(provider, 2)
+	expectCopiesIn(n, simtest.NewVersion, contents[0])
+	n.WithdrawAtExpiry(provider, contents)
+	n.Run(10 * time.Second)
+	for _, server := range n.GetServers() {
+		if err := server.Disk.Stores[simtest.OldVersion].Delete(keyspace.FullSet()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restartAs(provider, simtest.OldVersion)
+	n.Run(time.Minute)
+	provideAgain(n, provider, contents)
+	withdrawAndWait(n, provider, contents)
+	expectNoLiveCopy(n, contents)
+}
