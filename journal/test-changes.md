@@ -899,7 +899,7 @@ The verdicts are those of a model that did not write the changes.
 | The reproduction of [bug 351](bug-351-shared-prekey-repeats-nonces.md) on real processes | Its servers draw one of 3 prekeys instead of all having the same. With one, a right client sends no two requests under an ephemeral key, so there was nothing to compare. At `6739bd8b`, 78 of 152 pairs still repeat a key stream. | Accepted. Eight servers must share some of 3 prekeys. It still fails with the client of `6739bd8b`, and finds 0 of 12 pairs with the fix. Equivalent keys are left to the unit test, as before. |
 | `TestFullTableKeepsItsClients` | It expected that clients beyond a limit count for nothing, which is [bug 341](bug-341-full-subnet-hides-old-clients.md). It still requires a bounded table and the first client's full weight, now from another subnet than the flood, and that the flood weighs only its cap. | Accepted. `TestLateClientsOfALargeSubnetCountByVersion` has the first client's own subnet, and the flood's weight without a cap. |
 | `TestHistoryShareRange` | An upgraded client that had stopped still raised the lower bound to 80%, which is [bug 344](bug-344-departed-peers-open-a-gate.md). The case expects 75%. | Accepted; stricter. |
-| `TestMissingClientsKeepTheirPartOfTheCap` | Removed with the servers' peaks ([bug 437](bug-437-restart-forgets-the-shared-cap.md)). `TestCutOffClientsOfACappedSubnetCountAfterServersRestart` requires the same two cuts to move no bound, before and after restarts. | Not reviewed. |
+| `TestMissingClientsKeepTheirPartOfTheCap` | Removed with the servers' peaks ([bug 437](bug-437-restart-forgets-the-shared-cap.md)). `TestCutOffClientsOfACappedSubnetCountAfterServersRestart` requires the same two cuts to move no bound, before and after restarts. | The removal is right, since the peaks are gone. The replacement is stricter about restarts, and fails without the fix in both directions. It was weaker about time: the former test required the weight to last for the whole retention, and then to be released. Repaired: it now requires both, in both directions. |
 | The lab's monitor and `lab/probe` | They skipped a status with any unenforced keyspace. Since [bug 350](bug-350-status-requires-a-dropped-keyspace.md) that would skip a policy whose successor drops one, so they skip only an added one. | Accepted, by reading. They record what they did before, except a policy that adds a keyspace which its successor drops before a poll has seen it. |
 | `TestUnavailableNamesItsCauseAndTheRemedy` | The 16 replicas that crash now exclude the one that the reader asks first. Its timeouts and assertions are the same. Before, it needed one of the 4 survivors among the 7 that the reader asks within 2 s. That failed for 2 of 16 seeds both before and after the fix of [bug 382](bug-382-outdated-routes-cost-leases.md), which made its own seed one of them. In that case the reason still says that no server answered, and names the reader's connection. | Weaker, since it avoided a misleading reason. Repaired: a connected reader now names the replicas too, which `TestUnavailableNamesTheReplicasIfNoneThatWasAskedAnswers` requires. |
 
