@@ -61,6 +61,8 @@ type Host struct {
 	failedHosts []netip.Addr
 	// lastCoordinator has given the latest reply of any coordinator, unless it has failed as a relay since.
 	lastCoordinator identity.Endpoint
+	// needsServerRelay means that the latest reply of any coordinator came only through a server.
+	needsServerRelay bool
 	// searches has the calls that await a Ping to their target.
 	searches map[identity.Endpoint][]*call
 	// Calls to coordinators have their own budget and capacity, so that nothing else can cost a lease.

@@ -77,6 +77,7 @@ func (h *Host) recordReply(target, relay identity.Endpoint) {
 	if h.isCoordinator(target.ID) {
 		h.controlBudget.all = streak{} // only an outage of all coordinators slows their attempts
 		h.lastCoordinator = target
+		h.needsServerRelay = relay != direct && !h.isCoordinator(relay.ID) && h.routes.Contains(target)
 	}
 	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
 		h.routes.Remove(target)
@@ -162,6 +163,15 @@ func (h *Host) countTurns(relays []identity.Endpoint) (count int) {
 	return min(count, maxTurnCount)
 }
 
+// canGiveTurn reports whether a call that has used the paths tried may prefer a coordinator as its next relay. A peer
+// that needs a server as its relay probably reaches no coordinator, so it spends only one late attempt on them.
+func (h *Host) canGiveTurn(tried []identity.Endpoint) bool {
+	if h.needsServerRelay {
+		return h.countTurns(tried) == 0 && len(tried) >= maxRelayCount
+	}
+	return h.countTurns(tried) < maxTurnCount
+}
+
 // selectRelay returns about the nearest candidate that is not among tried.
 func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) (best Candidate, isFound bool) {
 	var candidates []Candidate
@@ -176,7 +186,7 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 	}
 	if isCoordinator { // they have little time to spare, but are all that a new network has
 		cost := h.network.RenewInterval / 8
-		if h.countTurns(tried) < maxTurnCount && hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
+		if h.canGiveTurn(tried) && hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
 			cost = turnCost // they take turns with the servers, which the target may be cut off from
 		}
 		for _, coordinator := range h.network.Coordinators {
