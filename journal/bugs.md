@@ -452,5 +452,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [446](bug-446-find-list-deadlocks-on-a-small-disk.md) | a long `find-list` deadlocked with under 1 GiB free | fixed |
 | [447](bug-447-zero-filled-hole-withdraws-ids.md) | a list with a zero-filled hole counted as whole | fixed |
 | [448](bug-448-silent-pin-verify-stops-announces.md) | a proxy's timeout of `pin/verify` stopped the announces of MFS | fixed |
+| [449](bug-449-coordinator-turns-waste-attempts.md) | relayed servers lost their leases after a leader's crash | fixed |
 | [450](bug-450-transparent-proxy-hides-a-broken-pin.md) | a proxy that keeps Kubo's `Server` header hides a broken pin | open |
+| [451](bug-451-retained-weight-is-outdated.md) | a raised cap or more servers outweigh cut-off old clients | open |
+| [452](bug-452-relayed-clients-get-a-second-cap.md) | relayed clients get a second cap, and cause a step back | open |
 | [453](bug-453-earlier-claim-only-in-v2.md) | a withdrawal missed an earlier claim that only v2 had | fixed |
