@@ -457,3 +457,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [451](bug-451-retained-weight-is-outdated.md) | a raised cap or more servers outweigh cut-off old clients | open |
 | [452](bug-452-relayed-clients-get-a-second-cap.md) | relayed clients get a second cap, and cause a step back | open |
 | [453](bug-453-earlier-claim-only-in-v2.md) | a withdrawal missed an earlier claim that only v2 had | fixed |
+| [454](bug-454-failed-walk-skips-earlier-claims.md) | a failed walk in v2 ended a withdrawal's search for earlier claims | fixed |

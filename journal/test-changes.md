@@ -959,16 +959,16 @@ In `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, the case of one running sur
 
 `TestDefaultAddressDoesNotDependOnACoordinatorsName` mocked a route from 192.0.2.9, but no interface had that address, so it required the behavior of [bug 394](bug-394-default-address-stays-ipv4.md). It now mocks the interface too, and still fails without the rule that keeps an assigned address. A model that did not write the change accepts it. The cases and assertions are the same, and the mock only states what the test assumed: that the host still has its address. Without that rule, the case of another address family fails. The former version fails with the fix in that case alone, and `TestDefaultAddressLeavesALostIPv4Address`, which covers a lost address, fails without the fix.
 
-The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. A model that did not write it accepts it: only the line with the query differs.
 The random load on catalogs sent an empty `name` to `POST withdraw`, which gets 400 since [bug 327](bug-327-ignored-query-parameters.md). Its replacement sends `name` only for a group, and has the same checks. An independent review found it as strict: `withdraw` never read that parameter, and every call for a group still names it.
 
 ## Unfinished ids, verification and providers' steps in the lab
 
 | Test | Change |
 |---|---|
-| `TestReportCountsTheBackgroundIDsWithoutAResult` | It required that no rate counts unfinished ids. It now requires that they count as not `STORED`, and that the run fails. Not reviewed. |
-| `TestMachinesRunTheirSharesOfOneScenario`, `machines-smoke.json` | The scenario gains a target and a limit of pacing, and the test requires that both reach the checker. Not reviewed. |
+| `TestReportCountsTheBackgroundIDsWithoutAResult` | It required that no rate counts unfinished ids. It now requires that they count as not `STORED`, and that the run fails. A model that did not write it accepted it, and tightened it. |
+| `TestMachinesRunTheirSharesOfOneScenario`, `machines-smoke.json` | The scenario gains a target and a limit of pacing, and the test requires that both reach the checker. A model that did not write it found it stricter. |
 | Every scenario with crashes of servers | Half of them are power losses ([bug 424](bug-424-lab-crashes-skip-verification.md)). Not reviewed. |
+
 ## Verdicts on the tests of filters and renewals
 
 A model that had not written them found the replacements of `TestSuccessorsInheritTheMarkOfAFullFilter`, `TestHistoryOnFollower` and the case of one survivor justified, and the exemption of extensions from `TestDecodeRejectsMalformedMessages` necessary, but each looser than it had to be. So the first now asserts that successors pull, `TestHistoryOfAFullReplicaSetEndsAtTheHorizon` has the former refusal, one survivor must end `UNAVAILABLE`, and only the cut just before an extension is exempt.

@@ -89,7 +89,12 @@ func (g *withdrawalPage) sendIn(version keyspace.Version, done func()) {
 		return
 	}
 	p.Router.Resolve(version, p.Key.ID().Position(), func(v *view.View, _ []identity.Endpoint) {
-		if v == nil || len(v.Members) == 0 || version > p.getVersion() && len(v.Members) < wire.DelegateCount {
+		// A nil view may be a failed walk, which does not show that the catalog's earlier claims are gone.
+		isUnusable := !p.mayHaveEarlierClaims(version)
+		if v != nil {
+			isUnusable = len(v.Members) == 0 || version > p.getVersion() && len(v.Members) < wire.DelegateCount
+		}
+		if isUnusable {
 			g.unusable |= keyspace.NewVersions(version)
 		}
 		g.sendItems(version, g.selectItems(version), done)

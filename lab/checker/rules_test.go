@@ -288,6 +288,7 @@ var authenticCases = []ruleCase{
 		b.addImmediateWithdrawal()
 		b.addWithdrawalStatus(22, 1)
 		b.addWithdrawalStatus(30, 2)
+		b.addWithdrawalStatus(100, 2)
 		b.addWithdrawalStatus(at, 1)
 	}},
 	{"address announced later", RuleForgedAddress, serveBoth, 21.1, 21, func(b *builder, at float64) {

@@ -37,7 +37,7 @@ func TestReportCountsTheBackgroundIDsWithoutAResult(t *testing.T) {
 	s.Records = append(s.Records, scenario.RecordGroup{Name: "bulk", IsBackground: true, Count: 400, Cohort: "clients", BatchSize: 10, Over: scenario.Duration(10 * time.Second)})
 	result, _ := runScenario(t, s)
 	report, offeredCount := result.Check, 400+s.Records[0].Count
-	if announces := report.WholeRun.Announces; report.UnfinishedIDCount == 0 || announces.Total != offeredCount || announces.Succeeded > offeredCount-report.UnfinishedIDCount {
+	if announces := report.WholeRun.Announces; report.UnfinishedIDCount == 0 || announces.Total != offeredCount || announces.Succeeded != offeredCount-report.UnfinishedIDCount {
 		t.Errorf("%d ids are unfinished and %v STORED, expected some unfinished ones as failures among %d", report.UnfinishedIDCount, announces, offeredCount)
 	}
 	if expected := fmt.Sprintf("missed target: %d ids had no result", report.UnfinishedIDCount); result.Passed || !strings.Contains(report.String(), expected) {

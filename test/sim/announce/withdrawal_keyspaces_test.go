@@ -217,3 +217,31 @@ func TestDowngradedProviderWithdrawsAnEarlierClaimThatOnlyV2Has(t *testing.T) {
 	withdrawAndWait(n, provider, contents)
 	expectNoLiveCopy(n, contents)
 }
+
+// The provider has no view of v2, and its walk there fails.
+func TestWithdrawalHidesAnEarlierClaimInV2AfterAFailedWalk(t *testing.T) {
+	n := simtest.NewNetwork(t, 30, 4, simtest.UseProductionLifetime)
+	provider := n.NewClient
+	contents := n.Store(provider, 2)
+	n.Run(time.Minute)
+	expectCopiesIn(n, simtest.NewVersion, contents[0])
+	n.WithdrawAtExpiry(provider, contents)
+	n.Run(10 * time.Second)
+	for _, server := range n.GetServers() {
+		if err := server.Disk.Stores[simtest.OldVersion].Delete(keyspace.FullSet()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	provider.Crash()
+	n.Partition(listUpgradedServers(n))
+	restartAs(provider, simtest.OldVersion)
+	n.Run(20 * time.Second)
+	provideAgain(n, provider, contents)
+	n.Withdraw(provider, contents)
+	n.Run(time.Minute)
+	n.Heal()
+	n.Run(time.Minute)
+	waitUntilWithdrawn(n, provider)
+	n.Run(2 * n.Config.RepairInterval)
+	expectNoLiveCopy(n, contents)
+}
