@@ -44,4 +44,12 @@ The fix of [bug 303](bug-303-saturated-waves-got-worse.md) had restored the scen
 
 **At `a7944ec2`** two more runs on 32 idle cores both passed. Outside faults, 1 of 22,077 lookups failed in one, of stored content, and 9 of 22,022 in the other, all of absent content. Those 9 fall in the period whose failures name a hold. Of three more at `ba5d6550`, on another idle machine, two failed: 99.77%, 99.60% and 99.96% of the absent lookups outside faults were definite. None of their failures was of never-announced content, which agrees with the simulated runs.
 
+**At `59fa16e9`**, alternated with `6739bd8b` on 32 idle cores, both passed 3 of 3 runs with no violation, so the passes show no gain. Hosts stole 0.06 to 1.7% of the CPU time.
+
+| | `6739bd8b` | `59fa16e9` |
+|---|---|---|
+| correct lookups outside faults, % | 100, 100, 100 | 100, 99.986, 100 |
+| absent lookups `NOT_FOUND` inside faults, % | 98.94, 98.82, 98.87 | 98.27, 98.83, 98.61 |
+| CPU time, s | 3,970, 3,942, 4,162 | 4,167, 4,016, 4,040 |
+
 **Test.** The scenario, which `make test` does not run.

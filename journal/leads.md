@@ -83,6 +83,7 @@ Models reported these, and nobody has traced them. They come from reading unless
 | Area | Lead |
 |---|---|
 | Withdrawals | A replica that is still catching up counts as a witness in a `WithdrawalCheck`. An earlier claim that was never `STORED` is missed if none of its holders answers. A failed walk marks v2 unusable, so a restored catalog's withdrawal may skip it. A call of over 256 ids waits behind a bulk one. One long-pending withdrawal keeps later ids with full keys from reusing stored claims. |
+| Withdrawals at expiry | Seen: while `--at-expiry` calls kept coming, other withdrawals stayed pending for up to 7 s. |
 | Backups | A young backup that is restored, but first started days later, gets no check. A restore judges a backup's age by the local clock, and as root it leaves a catalog that the service's user cannot open. |
 | Clocks | After all clocks step back, a future policy timestamp may outlast the wait for new-only. A revoking machine whose clock is behind by over ε is not noticed. |
 | Admission | A revoked server's credential lets it copy v1 records for H. `membership list` hides certified servers that stopped over an hour ago. Coordinators of the fourth release skip the former members of a rebuild. |
