@@ -39,3 +39,18 @@ Two changes were made by reading, and were not timed. The engine's timers were a
 | `a7944ec2` | passes | 107 | 64 | 31 | 62,889 | 6,857 | 114/1,073; 408/1,864 |
 
 Over 98% of the failures lie in the first 80 s of the load, where the bulk writes meet the upgrades. The run that passed took the least CPU time for the same load. That agrees with the [saturated model](slowest-lookups.md), in which a few percent of CPU speed decide the result. A regression since `ec91148` is not excluded.
+
+## Three runs of `2ab83ac5`
+
+They alternated with `6739bd8b` on 32 idle cores, in this order. No run had a violation.
+
+| Commit | Verdict | Definite, % | Ids `STORED`, % | Unfinished ids | Suspected losses | CPU time stolen, % |
+|---|---|---|---|---|---|---|
+| `6739bd8b` | fails | 76.108 | 71.1 | 145,507 | 113 | 4.58 |
+| `2ab83ac5` | fails | 99.726 | 79.2 | 105,572 | 11 | 0.08 |
+| `6739bd8b` | fails | 98.453 | 80.4 | 99,447 | 30 | 0.52 |
+| `2ab83ac5` | fails | 97.442 | 75.5 | 124,036 | 68 | 0.80 |
+| `6739bd8b` | passes | 99.913 | 79.6 | 103,191 | 2 | 0.03 |
+| `2ab83ac5` | fails | 98.915 | 76.8 | 117,755 | 15 | 0.41 |
+
+Only `2ab83ac5` fails a run for unfinished ids, but its three runs also missed the target for lookups. The definite share falls in the order in which stolen time rises, so the runs neither show nor exclude a regression. Suspected losses are stored ids whose last lookup was `UNAVAILABLE`; these were not traced.
