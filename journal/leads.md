@@ -91,3 +91,13 @@ Models reported these, and nobody has traced them. They come from reading unless
 | Gateways | nginx with HTTP/1.1 drops the trailer `Wayfern-Partial` of a stream. Unverified providers can precede signed ones once a lookup has taken 2 s. The connector withdraws an id of `wayfern provide` that Kubo never had. |
 | Calls | Seen: with a repeated `cids` key, `withdraw` applies only one. `unprovide` withdraws the first id of a joined, commented line before it reports the error. Seen: `--api 0.0.0.0:PORT` also listens on IPv6. |
 | Servers | A push to a full server ends at its first refusal. Seen: with 7 of 12 stores restored, a server was still copying after 90 s, and named no remedy. Seen once: a store of 1.4 GB had freed no space 2 minutes after 1.5 million records expired. An old server that joins during an election can stand for a missing one. |
+
+## Failed seeds at `fd5950b4`
+
+About 1,100 fresh seeds between 4363000 and 4364999 ran, and six failed. The five about withdrawals failed again alone, and each has a stale disk. Nobody has traced them, and they have no test. `wayfern-lab seeds --first SEED --count 1` runs one.
+
+| Seeds | Violation |
+|---|---|
+| 4364123 | `withdrawn_record_returned`, a wrong answer: a v2 reader got `FOUND` with a withdrawn record 3 times. |
+| 4363415, 4363470, 4364475, 4364642 | `withdrawn_record_streamed`. [Bug 444](bug-444-slow-repair-streams-withdrawn-records.md) breaks the same rule, but may not be their cause. |
+| 4363632 | `pacing_exceeded`: a provider had 1,074 requests in one second, against a limit of 1,000. |
