@@ -262,7 +262,7 @@ func TestTimelineSumsTheMachines(t *testing.T) {
 	}
 	timeline := Check(b.events).Timeline
 	assertEqual(t, "ready time", timeline.ReadySeconds, new(5.0))
-	assertEqual(t, "second bin", timeline.Bins[1], TimelineBin{StartSeconds: 10, Phase: serveBoth, CallSummary: CallSummary{Lookups: Rate{2, 1, 0.5}, Announces: Rate{1, 1, 1}, FoundP50: new(1000.0)},
+	assertEqual(t, "second bin", timeline.Bins[1], TimelineBin{StartSeconds: 10, Phase: serveBoth, CallSummary: CallSummary{Lookups: Rate{2, 1, 0.5}, Announces: Rate{1, 1, 1}, Contents: ContentRates{Stored: Rate{2, 1, 0.5}}, FoundP50: new(1000.0)},
 		PeerCount: 6, CoreCount: 1, BytesPerSecond: 20, Calls: newCalls(6)})
 	assertEqual(t, "calls of the run", timeline.Calls, newCalls(10))
 }

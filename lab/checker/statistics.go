@@ -70,7 +70,7 @@ func (c *checker) countLookup(call lookup, expected expectation, succeeded, insi
 		summary.Lookups.addCalls(1, succeeded)
 		summary.HopCount += call.HopCount
 	}
-	if !succeeded {
+	if c.countContentLookup(call, expected, succeeded); !succeeded {
 		c.countFailedLookup(call, expected)
 	}
 	switch expected {

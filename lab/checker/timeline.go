@@ -45,8 +45,9 @@ type TimelineBin struct {
 
 // CallSummary describes the lookups and announces of one period.
 type CallSummary struct {
-	Lookups   Rate `json:"lookups"`
-	Announces Rate `json:"announces"`
+	Lookups   Rate         `json:"lookups"`
+	Announces Rate         `json:"announces"`
+	Contents  ContentRates `json:"contents"`
 	// The percentiles are as in LatencySummary, and also nil without a lookup.
 	FoundP50    *float64 `json:"found_p50_ms"`
 	FoundP99    *float64 `json:"found_p99_ms"`
@@ -156,6 +157,10 @@ func (t Timeline) String() string {
 			bin.Lookups.Total, bin.Lookups.Total-bin.Lookups.Succeeded, formatPercentiles(bin.FoundP50, bin.FoundP99), formatPercentiles(bin.NotFoundP50, bin.NotFoundP99),
 			float64(bin.HopCount)/float64(max(bin.Lookups.Total, 1)), bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6,
 			calls.Calls, calls.Retransmissions, calls.Timeouts, calls.Refusals)
+	}
+	_, _ = fmt.Fprintln(table, "\ns\t"+contentColumns)
+	for _, bin := range t.Bins {
+		_, _ = fmt.Fprintf(table, "%.0f\t%v\n", bin.StartSeconds, bin.Contents)
 	}
 	t.writeCallBins(table)
 	_ = table.Flush()

@@ -17,7 +17,7 @@ type WindowSummary struct {
 	EndSeconds   float64 `json:"end_s"`
 	CallSummary
 	// HeldCount is the failed lookups whose key a suspected-split hold had to cover.
-	// CallSummary omits them.
+	// CallSummary omits them, except in Contents.
 	HeldCount int `json:"held"`
 	// Failures is the other failed lookups.
 	Failures Tally `json:"failures"`
@@ -124,6 +124,10 @@ func writeWindows(table io.Writer, windows []*WindowSummary) {
 	for _, w := range windows {
 		fmt.Fprintf(table, "%s\t%.0f-%.0f\t%v\t%d\t%v\t%s\t%s\t%.1f\t%.1f\n", w.Name, w.StartSeconds, w.EndSeconds, w.Lookups, w.HeldCount, w.Announces,
 			formatPercentiles(w.FoundP50, w.FoundP99), formatPercentiles(w.NotFoundP50, w.NotFoundP99), w.ListingSeconds, w.AdoptionSeconds)
+	}
+	fmt.Fprintln(table, "\nwindow\t"+contentColumns)
+	for _, w := range windows {
+		fmt.Fprintf(table, "%s\t%v\n", w.Name, w.Contents)
 	}
 	fmt.Fprintln(table, "\nwindow\t"+movementColumns)
 	for _, w := range windows {
