@@ -224,6 +224,10 @@ The checker does not count an overload as a fault, so only the windows say how t
 - **The power loss of all servers.** Afterwards they spent 78% of their time in catch-up, on machines that were 36% idle, and 1,215 were still in it at the end. Churn removed a few servers at that time, so bug 149 explains a part.
 - **The loss of a quarter.** 96% of the lookups of withdrawn content were then `UNAVAILABLE`.
 
+## Run 10: `fc6a40cf`, 62 machines of 4 cores
+
+The question: runs 8 and 9 have no profile, and a call took over 500 µs there, where one machine has a fifth of that. Which functions and which roles take that time during small bulk writes, at peak traffic, and after a power loss? Only separate machines have a cold process and a first contact for most calls. Half of `peak-faults.json` on half of the machines has the same load for each core, and still has 900 servers.
+
 ## What stands in the way
 
 - **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
