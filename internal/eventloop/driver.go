@@ -50,6 +50,7 @@ func (systemDriver) NewWorkers(count int) Workers { return workqueue.New(count, 
 
 func (l *Loop) setDriver(driver Driver) {
 	l.driver, l.sharedWorkers = driver, driver.NewWorkers(max(1, driver.GetCoreCount()/coresPerSharedWorker))
+	l.meteredWorkers = driver.NewWorkers(meteredWorkerCount)
 	for id, limits := range getLaneLimits(driver.GetCoreCount()) {
 		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: driver.NewWorkers(limits.workerCount)}
 	}

@@ -66,6 +66,8 @@ type Loop struct {
 	driver            Driver
 	// sharedWorkers replace those of the lanes that yield to slow reads.
 	sharedWorkers Workers
+	// meteredWorkers run the work of OffloadMetered.
+	meteredWorkers Workers
 	// wakeOwner replaces the runner of a Stepped loop.
 	wakeOwner func()
 	logger    *slog.Logger
@@ -201,6 +203,7 @@ func (l *Loop) Close() error {
 		l.lanes[index].workers.Close()
 	}
 	l.sharedWorkers.Close()
+	l.meteredWorkers.Close()
 	return err
 }
 

@@ -17,6 +17,8 @@ const (
 	// maxWaitFactor times the duration of background work bounds how much of its wait the
 	// shedder counts. Brief work that waits long is delayed by reads, and does not delay them.
 	maxWaitFactor = 20
+	// meteredWorkerCount is at least the concurrency that the callers of OffloadMetered allow themselves.
+	meteredWorkerCount = 12
 )
 
 // readDelay is the smoothed time that a server takes for a read.
@@ -45,9 +47,20 @@ func (l *Loop) Offload(work func(), done func()) {
 		id = laneLocal
 	}
 	target := &l.lanes[l.applyPriority(id)]
-	workers, submitTime := target.workers, l.driver.ReadClock()
+	l.submitWork(target, target.workers, target.id.yieldsToReads(), work, done)
+}
+
+// OffloadMetered implements host.Host.
+func (l *Loop) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
+	var cpuTime time.Duration
+	l.submitWork(&l.lanes[laneBackground], l.meteredWorkers, false, func() { cpuTime = measureCPUTime(work) }, func() { done(cpuTime) })
+}
+
+// submitWork runs work on workers, or on the shared ones if it yields to slow reads, and then done in target.
+func (l *Loop) submitWork(target *lane, workers Workers, yieldsToReads bool, work, done func()) {
+	submitTime := l.driver.ReadClock()
 	l.mutex.Lock()
-	if target.offloadCount++; target.id.yieldsToReads() && l.readDelay.isSlow(submitTime) {
+	if target.offloadCount++; yieldsToReads && l.readDelay.isSlow(submitTime) {
 		workers = l.sharedWorkers
 	}
 	l.mutex.Unlock()

@@ -58,11 +58,13 @@ func (c *calibration) extrapolate(monotonic, wall time.Time) (uptime time.Durati
 	return c.uptime + elapsed, elapsed < maxCalibrationAge && (time.Duration(wall.UnixNano()-c.time.UnixNano())-elapsed).Abs() < maxClockSkew
 }
 
-func readBootTime() time.Duration {
+func readBootTime() time.Duration { return readSystemClock(unix.CLOCK_BOOTTIME) }
+
+func readSystemClock(clockID uintptr) time.Duration {
 	var now unix.Timespec
 	// An ordinary system call would wake the runtime's monitor thread.
-	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); err != 0 { //nolint:gosec // the layout is that of the kernel
-		panic(fmt.Errorf("read CLOCK_BOOTTIME: %w", err)) // every kernel that Go supports has it
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&now)), 0); err != 0 { //nolint:gosec // the layout is that of the kernel
+		panic(fmt.Errorf("read clock %d: %w", clockID, err)) // every kernel that Go supports has it
 	}
 	return time.Duration(now.Nano())
 }

@@ -17,8 +17,6 @@ const (
 	maxReadDelaySample = 8 * tolerableReadDelay
 	// delayHalfLife is the time in which the mean halves without samples.
 	delayHalfLife = 4 * time.Second
-	// UrgentShareFactor multiplies the share of a server for whose work lookups wait.
-	UrgentShareFactor = 8
 	// MaxPause bounds the wait before one step, so that background work always makes progress.
 	MaxPause = 4 * time.Second
 )
@@ -32,7 +30,6 @@ type BackgroundBudget struct {
 	// debt is the busy time beyond the share, as of updateTime.
 	debt, updateTime time.Duration
 	runningCount     int
-	isUrgent         bool
 }
 
 // AddReadDelay records how long a read has waited for the CPU.
@@ -52,22 +49,12 @@ func (b *BackgroundBudget) getReadDelay(now time.Duration) time.Duration {
 // GetShare returns the share of the time that background work may take.
 func (b *BackgroundBudget) GetShare(now time.Duration) float64 {
 	ratio := float64(tolerableReadDelay) / float64(max(b.getReadDelay(now), tolerableReadDelay))
-	share := max(ratio*ratio, minBackgroundShare)
-	if b.isUrgent {
-		return min(share*UrgentShareFactor, 1)
-	}
-	return share
+	return max(ratio*ratio, minBackgroundShare)
 }
 
-// HasLateReads reports whether the delay limits work that is not urgent.
+// HasLateReads reports whether the delay limits background work.
 func (b *BackgroundBudget) HasLateReads(now time.Duration) bool {
 	return b.getReadDelay(now) > tolerableReadDelay
-}
-
-// SetUrgent sets whether lookups wait for the work. The other servers on the core then yield to it.
-func (b *BackgroundBudget) SetUrgent(isUrgent bool, now time.Duration) {
-	b.advance(now)
-	b.isUrgent = isUrgent
 }
 
 // GetConcurrency returns how many steps may run at once. A single one leaves a thread for reads.

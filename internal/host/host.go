@@ -35,7 +35,10 @@ type Host interface {
 	// Offload runs work, which may block and must not touch the state machines,
 	// concurrently with callbacks and with other work. Then it runs done.
 	Offload(work func(), done func())
-	// SetPriority sets whether the three methods above behave as Prioritize
+	// OffloadMetered is Offload for work whose concurrency and CPU time the caller limits itself. The
+	// work waits behind no other kind, and done gets the CPU time that it has used.
+	OffloadMetered(work func(), done func(cpuTime time.Duration))
+	// SetPriority sets whether AfterFunc, Call and Offload behave as Prioritize
 	// describes. A callback must restore the previous value.
 	SetPriority(hasPriority bool) (previous bool)
 	// GetPrekey returns the current key under which this peer accepts calls without a handshake.

@@ -91,13 +91,23 @@ func (h *linkedHost) runDiskWork(work func()) time.Duration {
 // Offload implements host.Host.
 func (h *linkedHost) Offload(work, done func()) {
 	var syncDelay time.Duration
-	h.Host.Offload(func() { syncDelay = h.runDiskWork(work) }, func() {
-		if syncDelay > 0 {
-			h.AfterFunc(syncDelay, done)
-		} else {
-			done()
-		}
+	h.Host.Offload(func() { syncDelay = h.runDiskWork(work) }, func() { h.runAfterSync(syncDelay, done) })
+}
+
+// OffloadMetered implements host.Host.
+func (h *linkedHost) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
+	var syncDelay time.Duration
+	h.Host.OffloadMetered(func() { syncDelay = h.runDiskWork(work) }, func(cpuTime time.Duration) {
+		h.runAfterSync(syncDelay, func() { done(cpuTime) })
 	})
+}
+
+func (h *linkedHost) runAfterSync(syncDelay time.Duration, done func()) {
+	if syncDelay > 0 {
+		h.AfterFunc(syncDelay, done)
+	} else {
+		done()
+	}
 }
 
 // Offload implements host.Host. The fsyncs are a second job, so that done stays in its lane.
@@ -114,5 +124,19 @@ func (p *process) Offload(work, done func()) {
 		p.syncDelay = syncDelay
 		p.Stepped.Offload(func() {}, done)
 		p.SetPriority(previous)
+	})
+}
+
+// OffloadMetered implements host.Host. It reports the modelled CPU time, so that a seed still determines the run.
+func (p *process) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
+	var syncDelay time.Duration
+	cpuTime := storeAccessTime + p.recordTime
+	p.Stepped.OffloadMetered(func() { syncDelay = p.linked.runDiskWork(work) }, func(time.Duration) {
+		if syncDelay == 0 {
+			done(cpuTime)
+			return
+		}
+		p.syncDelay = syncDelay
+		p.Stepped.OffloadMetered(func() {}, func(time.Duration) { done(cpuTime) })
 	})
 }

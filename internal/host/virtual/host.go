@@ -75,8 +75,15 @@ func (h *Host) startTimer(delay time.Duration, callback func()) *event {
 }
 
 // Offload implements host.Host.
-func (h *Host) Offload(work, done func()) {
+func (h *Host) Offload(work, done func()) { h.offload(h.network.drawDiskDelay(), work, done) }
+
+// OffloadMetered implements host.Host. The whole delay counts as CPU time.
+func (h *Host) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
 	totalDelay := h.network.drawDiskDelay()
+	h.offload(totalDelay, work, func() { done(totalDelay) })
+}
+
+func (h *Host) offload(totalDelay time.Duration, work, done func()) {
 	workDelay := h.network.drawDuration(totalDelay)
 	h.network.schedule(h, workDelay, func() {
 		work()

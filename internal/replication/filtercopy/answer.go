@@ -47,12 +47,12 @@ func (c *Copier) AnswerFilterPull(caller host.Caller, request *wire.PullFilter, 
 	reply := &wire.PullFilterReply{Source: c.Member.NewFilterSource(request.Keys, request.Context.ViewEpoch)}
 	selection := keyfilter.Selection{Filter: filter, Keys: request.Keys, Cutoff: request.Cutoff, Salt: request.Salt}
 	finish := func() {
-		reply.Context, reply.FullUntil, reply.Pause = c.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), filter.GetFullUntil(), c.Budget.GetPause()
+		reply.Context, reply.FullUntil, reply.Pause = c.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), filter.GetFullUntil(), c.Budget.GetAnswerPause()
 		send(reply)
 	}
 	if len(request.Probes) == 0 {
 		finish()
 	} else {
-		c.Budget.OffloadRequest(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, finish)
+		c.Budget.OffloadAnswer(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, finish)
 	}
 }

@@ -416,7 +416,7 @@ func (p *pull) mergePage(reply *wire.PullFilterReply) {
 		return
 	}
 	var err error
-	p.Budget.Offload(replica.ClassCopy, func() {
+	p.Budget.OffloadWrite(replica.ClassCopy, func() {
 		for first := 0; first < len(entries) && err == nil; first += maxMergeCount {
 			err = filter.Merge(entries[first:min(first+maxMergeCount, len(entries))])
 		}

@@ -47,7 +47,7 @@ func (s *Session) acquireBulkPull() bool {
 
 // isPullingFast is false once the server is slow or has failed, since another one may be faster.
 func (s *Session) isPullingFast() bool {
-	return s.timeoutCount+s.busyCount == 0 && s.downloads.pageLimits.getPageSize(s.Server.ID, true) >= initialPageLimit &&
+	return s.timeoutCount+s.busyCount == 0 && s.pageLimits.getPageSize(s.Server.ID, true) >= initialPageLimit &&
 		(s.requestTime == 0 || s.Router.Uptime()-s.requestTime < s.getReleaseDelay())
 }
 

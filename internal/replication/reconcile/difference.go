@@ -55,6 +55,9 @@ func (d *difference) newStale(bounds record.Range) difference {
 	return difference{bounds: bounds, isRechecked: d.isRechecked, isStreamed: d.isStreamed}
 }
 
+// hasLargeSketch reports whether d has a sketch that is worth decoding before writes outdate it.
+func (d difference) hasLargeSketch() bool { return d.sketch != nil && d.sketchCount > 0 }
+
 // needsRecheck is for stageLeasesMoved. Each holder keeps an entry for 2ε after its
 // expiry, so none has deleted one that is live at now by this server's clock.
 func (d *difference) needsRecheck(now int64) bool { return !d.isRechecked && d.minExpiry <= now }

@@ -12,6 +12,8 @@ const (
 	// maxDownloadLoad admits four full rounds, since most of a round's time is spent in the
 	// queues of a busy source. A request to every source at once would time out and be repeated.
 	maxDownloadLoad = 4 * maxRoundLoad
+	// maxComparisonLoad is the most that the lists and sketches of a round count. They make no other round needless.
+	maxComparisonLoad = maxRoundLoad / 2
 	// maxPriorityRoundCount bounds the rounds that go first, so that a long session starves no other.
 	maxPriorityRoundCount = 16
 	// streamTurnCount is the request timeouts for which a fast stream keeps its turn while only other large pulls wait.
@@ -21,14 +23,13 @@ const (
 	comparisonsPerLoad = 200
 )
 
-// downloads limits the rounds that the sessions of a store have in flight, and keeps them
+// downloads limits the rounds that some sessions of a store have in flight, and keeps them
 // to separate ranges. Each record is then downloaded and verified about once.
 type downloads struct {
 	window    flow.Window
 	locks     rangeLocks
 	bulkPulls bulkPulls
-	// pageLimits applies to pushes too.
-	pageLimits pageLimits
+	planner   planner
 	// urgentWaiterCount is the waiting sessions that have priority or few records to pull.
 	urgentWaiterCount int
 }
@@ -50,7 +51,7 @@ func (s *Session) acquireDownload(load int) bool {
 		return true
 	}
 	isWaiting, submit := false, s.downloads.window.Submit
-	if s.HasPriority && s.RoundCount <= maxPriorityRoundCount {
+	if (s.HasPriority || s.resumeTime != 0) && s.RoundCount <= maxPriorityRoundCount {
 		submit = s.downloads.window.SubmitFirst
 	}
 	urgentCount := 0
@@ -96,7 +97,7 @@ func (s *Session) renewDownload() bool {
 
 // isStreamingFast reports whether the next range is streamed, from a server whose pages have grown.
 func (s *Session) isStreamingFast() bool {
-	return s.pending[0].isStreamed && s.downloads.pageLimits.getPageSize(s.Server.ID, true) > initialPageLimit
+	return s.pending[0].isStreamed && s.pageLimits.getPageSize(s.Server.ID, true) > initialPageLimit
 }
 
 func (s *Session) releaseDownload() {
@@ -105,4 +106,13 @@ func (s *Session) releaseDownload() {
 		s.ticket = downloadTicket{}
 		release()
 	}
+}
+
+// isPausing reports whether the pause that the server has named is still running.
+func (s *Session) isPausing() bool { return s.Router.Uptime() < s.resumeTime }
+
+// waitForPause starts the next round of s after that pause. The other sessions use its ticket and its ranges meanwhile.
+func (s *Session) waitForPause() {
+	s.Router.AfterFunc(s.resumeTime-s.Router.Uptime(), s.startRound)
+	s.releaseDownload()
 }

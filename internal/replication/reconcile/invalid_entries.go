@@ -27,7 +27,7 @@ func (s *Session) noteInvalid(pulled *pulledPage, names []wire.EntryName) error 
 		return nil
 	}
 	s.Logger.Debug("a source has sent invalid claims", "keyspace", s.Version, "source", s.Server.ID, "count", len(names))
-	s.downloads.pageLimits.endStream(s.Server.ID) // each takes 9 times as long to check
+	s.pageLimits.endStream(s.Server.ID) // each takes 9 times as long to check
 	if s.invalid.count += len(names); s.invalid.count > maxSessionInvalidCount {
 		return fmt.Errorf("the server has sent %d invalid claims, expected at most %d", s.invalid.count, maxSessionInvalidCount)
 	}

@@ -48,13 +48,13 @@ func (l *pageLimits) endStream(server identity.PeerID) {
 
 // noteTimeout follows a request for a page of up to recordCount records.
 func (s *Session) noteTimeout(recordCount int) {
-	s.downloads.pageLimits.setLimit(s.Server.ID, recordCount/timeoutDivisor)
+	s.pageLimits.setLimit(s.Server.ID, recordCount/timeoutDivisor)
 }
 
 // notePage keeps a page within the time after which a session gives up its
 // ranges, and other sessions would pull the same records over the same link.
 func (s *Session) notePage(recordCount int, duration time.Duration) {
-	limits := &s.downloads.pageLimits
+	limits := &s.pageLimits
 	switch limit, releaseDelay := limits.getPageSize(s.Server.ID, true), s.getReleaseDelay(); {
 	case recordCount == 0:
 	case duration > releaseDelay && limit > pageSize:

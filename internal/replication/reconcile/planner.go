@@ -31,18 +31,17 @@ func (s *Session) advanceCutoff() {
 
 func (s *Session) requestPlan() {
 	s.advanceCutoff()
-	s.planner.queue = append(s.planner.queue, &plan{session: s, round: s.newRound()})
-	s.startPlans()
+	s.downloads.planner.queue = append(s.downloads.planner.queue, &plan{session: s, round: s.newRound()})
+	s.startPlans(s.downloads)
 }
 
-func (rc *Reconciler) startPlans() {
-	if rc.planner.isRunning || len(rc.planner.queue) == 0 {
+func (rc *Reconciler) startPlans(d *downloads) {
+	if d.planner.isRunning || len(d.planner.queue) == 0 {
 		return
 	}
-	slices.SortStableFunc(rc.planner.queue, func(a, b *plan) int { return cmp.Compare(b.session.getClass(), a.session.getClass()) })
-	count := min(len(rc.planner.queue), maxDownloadLoad/maxRoundLoad)
-	plans, locks := rc.planner.queue[:count], slices.Clone(rc.downloads.locks.held)
-	rc.planner = planner{queue: slices.Clone(rc.planner.queue[count:]), isRunning: true}
+	plans, locks := d.planner.queue, slices.Clone(d.locks.held)
+	slices.SortStableFunc(plans, func(a, b *plan) int { return cmp.Compare(b.session.getClass(), a.session.getClass()) })
+	d.planner = planner{isRunning: true}
 	rc.queueScan(plans[0].session.getClass(), func() error {
 		for _, p := range plans {
 			p.unlocked, p.locked = p.session.selectUnlocked(locks)
@@ -54,8 +53,8 @@ func (rc *Reconciler) startPlans() {
 		for _, p := range plans {
 			p.session.runPlan(p)
 		}
-		rc.planner.isRunning = false
-		rc.startPlans()
+		d.planner.isRunning = false
+		rc.startPlans(d)
 	})
 }
 
@@ -66,6 +65,10 @@ func (s *Session) runPlan(p *plan) {
 		return
 	}
 	s.setPending(p.unlocked, p.locked)
+	if s.isPausing() && len(p.round.parts) > 0 {
+		s.waitForPause()
+		return
+	}
 	if !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
 		return
 	}

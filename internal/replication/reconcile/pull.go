@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -69,18 +70,34 @@ func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPa
 // pullBatch is pull for a batch that has the leases of its entries.
 func (s *Session) pullBatch(r *round, batch *record.Batch, pulled *pulledPage, done func(*pulledPage)) {
 	validator := s.NewCopyValidator()
+	var doubted []int
 	s.offload(func() (err error) {
 		if pulled.records, err = validator.ParseCopies(batch); r.form == formSelection {
 			pulled.nameSelected(r, batch.Leases)
 		}
-		return cmp.Or(err, pulled.checkOrder(r))
-	}, func() {
-		doubted := make([]int, len(pulled.records))
-		for index := range doubted {
-			doubted[index] = index
+		if err = cmp.Or(err, pulled.checkOrder(r)); err != nil {
+			return err
 		}
-		s.storePage(pulled, doubted, done)
-	})
+		for index := range pulled.records {
+			doubted = append(doubted, index)
+		}
+		if len(doubted) <= pageSize { // saves a step
+			pulled.verifyClaims(validator, doubted)
+			doubted = nil
+		}
+		return nil
+	}, func() { s.storePage(pulled, doubted, done) })
+}
+
+// verifyClaims notes which of the records at indexes have invalid claims. It blocks.
+func (p *pulledPage) verifyClaims(validator replica.CopyValidator, indexes []int) {
+	records := make([]record.Record, len(indexes))
+	for i, index := range indexes {
+		records[i] = p.records[index]
+	}
+	for _, i := range validator.FindInvalidClaims(records) {
+		p.invalidIndexes = append(p.invalidIndexes, indexes[i])
+	}
 }
 
 // nameSelected sets the fields of a selective round.
@@ -103,18 +120,9 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 		s.storeLeases(pulled, done)
 		return
 	}
-	validator, verified := s.NewCopyValidator(), doubted[:min(len(doubted), maxVerifiedCount)]
-	verify := func() {
-		records := make([]record.Record, len(verified))
-		for i, index := range verified {
-			records[i] = pulled.records[index]
-		}
-		for _, i := range validator.FindInvalidClaims(records) {
-			pulled.invalidIndexes = append(pulled.invalidIndexes, verified[i])
-		}
-	}
-	if len(verified) < len(doubted) {
-		s.Budget.Offload(s.getClass(), verify, func() { s.storePage(pulled, doubted[len(verified):], done) })
+	validator := s.NewCopyValidator()
+	if verified := doubted[:min(len(doubted), maxVerifiedCount)]; len(verified) > 0 {
+		s.Budget.Offload(s.getClass(), func() { pulled.verifyClaims(validator, verified) }, func() { s.storePage(pulled, doubted[len(verified):], done) })
 		return
 	}
 	writer := store.RepairWriter
@@ -123,8 +131,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 	}
 	var names []wire.EntryName
 	var lateDefect, lateLeaseDefect, refusal error
-	s.offload(func() (err error) {
-		verify()
+	s.offloadWrite(func() (err error) {
 		valid, invalid := record.PartitionRecords(pulled.records, pulled.invalidIndexes)
 		for i := range invalid {
 			names = append(names, wire.EntryName{Offset: record.GetOffset(invalid[i].Position), Fingerprint: invalid[i].ComputeFingerprint()})
@@ -158,7 +165,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 // storeLeases is storePage for a full store, whose entries still need their withdrawals and renewals.
 func (s *Session) storeLeases(pulled *pulledPage, done func(*pulledPage)) {
 	validator := s.NewCopyValidator()
-	s.offload(func() error {
+	s.offloadWrite(func() error {
 		leases, _ := validator.RemoveLateLeases(append(record.CollectLeases(pulled.records), pulled.leases...)) // the session fails anyway
 		if _, err := s.Records.Put(store.RepairWriter, nil, leases); !errors.Is(err, store.ErrQuota) {
 			return err

@@ -97,7 +97,7 @@ func (s *Session) pushRecords(records []record.Record, next func()) {
 		return
 	}
 	s.releaseDownload() // a push may take minutes
-	page := records[:min(len(records), s.downloads.pageLimits.getPageSize(s.Server.ID, false))]
+	page := records[:min(len(records), s.pageLimits.getPageSize(s.Server.ID, false))]
 	s.FillDeadlines(page)
 	request := &wire.Store{
 		Context:    s.Router.Directory.NewContext(s.Version, s.View, s.Received),
@@ -144,7 +144,7 @@ func (s *Session) pushValid(page []record.Record, refusal error, next func()) {
 // would not fetch those once a restored catalog has given this server a later lease.
 func (s *Session) storeWithdrawals(batch record.Batch, next func()) {
 	validator := s.NewCopyValidator()
-	s.offload(func() error {
+	s.offloadWrite(func() error {
 		records, _ := validator.ValidateCopies(batch) // the entries that are not withdrawn have no lease
 		_, err := s.Records.Put(store.RepairWriter, records, nil)
 		return err

@@ -69,7 +69,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	snapshot, local := rc.Member.NewSnapshot(), rc.NewSelection(listableKeys, request.Cutoff)
 	validator := replica.NewValidator(rc.Router, rc.Scheme)
 	var err error
-	offload := rc.Budget.OffloadRequest
+	offload := rc.Budget.OffloadAnswer
 	if len(request.Parts)+len(request.InvalidEntries) == 0 && request.Selection == nil { // a probe reads no store
 		offload = func(work, done func()) {
 			work()
@@ -88,7 +88,10 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 		if request.NeedsSource && request.NeedsRecords {
 			rc.NoteBulkWork(len(request.Parts) + len(reply.Batch.Entries))
 		}
-		reply.Context, reply.Pause = rc.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), rc.Budget.GetPause()
+		reply.Context, reply.Pause = rc.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), rc.Budget.GetAnswerPause()
+		if !request.NeedsRecords { // writes follow
+			reply.Pause = max(reply.Pause, rc.Budget.GetPause())
+		}
 		// These are judged under the view that the context names.
 		if reply.PendingKeys = rc.recovery.GetPendingKeys().Intersect(request.Keys); rc.HasNewerView(request.Context.ViewEpoch) {
 			reply.PendingKeys = reply.PendingKeys.Union(request.Keys.Subtract(rc.Member.GetKeys()))

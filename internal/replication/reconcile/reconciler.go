@@ -27,9 +27,11 @@ type Recovery interface {
 // Reconciler has what the sessions of one store share, and answers those of other servers.
 type Reconciler struct {
 	*replica.Replica
-	recovery    Recovery
-	downloads   downloads
-	planner     planner
+	recovery Recovery
+	// Recovery has its own downloads, so that it waits for no session whose steps yield to bulk writes.
+	recoveryDownloads, upkeepDownloads downloads
+	// pageLimits applies to pushes too.
+	pageLimits  pageLimits
 	traffic     Traffic
 	streams     streams
 	streamTimer *host.Timer
@@ -43,7 +45,8 @@ type Reconciler struct {
 func New(local *replica.Replica) *Reconciler {
 	rc := &Reconciler{Replica: local}
 	rc.streamTimer = host.NewTimer(rc.Router, rc.releaseStreams)
-	rc.downloads.window.SetLimit(maxDownloadLoad)
+	rc.recoveryDownloads.window.SetLimit(maxDownloadLoad)
+	rc.upkeepDownloads.window.SetLimit(maxDownloadLoad)
 	return rc
 }
 

@@ -174,7 +174,7 @@ func (s *Session) limitPage(request wire.Message, r *round) (limited wire.Messag
 		return store, len(store.Batch.Entries)
 	}
 	reconcile, _ := request.(*wire.Reconcile)
-	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID, r.form == formStream), new(*reconcile)
+	r.pageSize, reconcile = s.pageLimits.getPageSize(s.Server.ID, r.form == formStream), new(*reconcile)
 	if !reconcile.NeedsRecords || !r.hasListedPart() {
 		if r.cellCount <= maxSplitCount*sketch.MinCellCount {
 			return reconcile, 0

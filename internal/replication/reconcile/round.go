@@ -76,9 +76,9 @@ type localPart struct {
 func (s *Session) newRound() *round {
 	r := &round{
 		form: formComplement, salt: s.salt, namer: newNamer(s.salt), cutoff: s.Local.cutoff, now: s.Router.Now().UnixMilli(), dictionary: s.streams.dictionary,
-		pageSize: s.downloads.pageLimits.getPageSize(s.Server.ID, false),
+		pageSize: s.pageLimits.getPageSize(s.Server.ID, false),
 	}
-	r.maxTotalCellCount = min(s.downloads.pageLimits.getPageSize(s.Server.ID, true)*cellsPerRecord, wire.MaxTotalCellCount-sketch.MaxCellCount)
+	r.maxTotalCellCount = min(s.pageLimits.getPageSize(s.Server.ID, true)*cellsPerRecord, wire.MaxTotalCellCount-sketch.MaxCellCount)
 	return r
 }
 
@@ -118,7 +118,7 @@ func (r *round) getLoad(canBeExclusive bool) int {
 	if canBeExclusive && 0 < r.deficit && r.deficit <= pageSize {
 		return maxDownloadLoad // otherwise several sources would send the same few records
 	}
-	return min(max(r.deficit, r.selectedCount)+(r.listedCount+r.cellCount)/comparisonsPerLoad, maxRoundLoad)
+	return min(max(r.deficit, r.selectedCount)+min((r.listedCount+r.cellCount)/comparisonsPerLoad, maxComparisonLoad), maxRoundLoad)
 }
 
 // plan fills the round from the first of differences, which are pending in s. It keeps what it has

@@ -91,6 +91,7 @@ type Session struct {
 	repeatCount int
 
 	StartTime time.Duration
+	downloads *downloads
 	ticket    downloadTicket
 	done      func(Outcome)
 	Outcome   Outcome
@@ -106,6 +107,8 @@ type Session struct {
 	RoundCount int
 	// replyTime is the uptime of the last reply, and requestTime that of the request in flight, or 0.
 	replyTime, requestTime time.Duration
+	// resumeTime is the end of the pause that the last reply has named, or 0.
+	resumeTime time.Duration
 	// lastLoad is the load of the latest round in the download queue.
 	lastLoad int
 	// busyCount and timeoutCount are the failures since the last reply.
@@ -157,6 +160,9 @@ func (rc *Reconciler) NewPullSession(purpose wire.Purpose, server identity.Endpo
 func (s *Session) Start(done func(Outcome)) {
 	s.done, s.Outcome.IsAcknowledged, s.StartTime = done, true, s.Router.Uptime()
 	s.bounds, s.salt = record.NewPrefixRange(s.Local.Keys.GetEnclosingPrefix()), s.Router.Random().Uint64()
+	if s.downloads = &s.recoveryDownloads; s.getClass() == replica.ClassUpkeep {
+		s.downloads = &s.upkeepDownloads
+	}
 	first := s.newRound()
 	if s.IsProbe && !s.IsSkippedIfEmpty { // it scans nothing, so it does not wait for the budget
 		s.sendRound(first)
@@ -207,9 +213,16 @@ func (s *Session) finish(err error) {
 }
 
 // offload runs work, and then next unless work has failed.
-func (s *Session) offload(work func() error, next func()) {
+func (s *Session) offload(work func() error, next func()) { s.addStep(s.Budget.Offload, work, next) }
+
+// offloadWrite is offload for work that waits for an fsync.
+func (s *Session) offloadWrite(work func() error, next func()) {
+	s.addStep(s.Budget.OffloadWrite, work, next)
+}
+
+func (s *Session) addStep(offload func(class replica.Class, work, done func()), work func() error, next func()) {
 	var err error
-	s.Budget.Offload(s.getClass(), func() { err = work() }, func() {
+	offload(s.getClass(), func() { err = work() }, func() {
 		if s.proceed(err) {
 			next()
 		}
@@ -263,7 +276,7 @@ func (s *Session) startRound() {
 		s.dropUnneededKeys()
 	}
 	s.pending = slices.DeleteFunc(s.pending, func(d difference) bool {
-		return d.stage == stageLeasesMoved && !d.needsRecheck(s.Router.Now().UnixMilli())
+		return d.stage == stageLeasesMoved && !d.needsRecheck(s.Router.Now().UnixMilli()) || d.stage == stageCompared && !s.CanPush && d.remote.Entries.Count == 0
 	})
 	switch isCompared := len(s.pending) == 0 || s.Local.Keys.IsEmpty(); {
 	case isCompared && s.storing != nil:
@@ -281,6 +294,9 @@ func (s *Session) startRound() {
 		return
 	case s.RoundCount >= maxRoundCount:
 		s.finish(fmt.Errorf("the server still has more records after %d requests", maxRoundCount))
+		return
+	case s.isPausing() && !slices.ContainsFunc(s.pending, difference.hasLargeSketch):
+		s.waitForPause()
 		return
 	}
 	if unlocked, _ := s.selectUnlocked(s.downloads.locks.held); len(unlocked) == 0 {
@@ -349,9 +365,13 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 	}
 	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 && reply.Differences[0].Digest.Entries.Count >= minConfirmedCount {
 		s.addWitness(reply.Source)
-		// The session waits for its turn before it scans again.
-		if reply.Differences[0].Digest.Entries.Count-r.localCount > pageSize {
+	}
+	// The session waits for its turn before it scans again.
+	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 {
+		if deficit := reply.Differences[0].Digest.Entries.Count - r.localCount; deficit > pageSize {
 			s.lastLoad = maxRoundLoad
+		} else if deficit < -pageSize {
+			s.lastLoad = maxComparisonLoad
 		}
 	}
 	if keys := s.selectKeys(reply); keys != s.Local.Keys {
@@ -360,18 +380,13 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 		s.startRound()
 		return
 	}
+	s.resumeTime = s.Budget.GetResumeTime(reply.Pause)
 	s.pull(r, reply, func(pulled *pulledPage) {
 		differences, err := s.findDifferences(r, reply, pulled)
 		if !s.proceed(err) {
 			return
 		}
 		s.setPending(differences, s.pending)
-		s.pushMissing(r, reply.Missing, func() {
-			if len(s.pending) == 0 {
-				s.startRound()
-			} else {
-				s.Budget.Wait(reply.Pause, s.startRound)
-			}
-		})
+		s.pushMissing(r, reply.Missing, s.startRound)
 	})
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -14,43 +13,41 @@ const (
 	maxSampleAge = 100 * time.Millisecond
 	// delayProbeTime is the duration of that timer. It expires during the work.
 	delayProbeTime = 2 * time.Millisecond
-	// maxCheckInterval is how soon waiting steps notice that reads are prompt again.
-	maxCheckInterval = 400 * time.Millisecond
-	// maxPassedCount is the turns that may pass a waiting step for each rank by which they are higher, so that none starves.
-	maxPassedCount = 3
 	// maxLimitedShare is the share below which work for which nobody waits is postponed.
 	maxLimitedShare = 1.0 / 8
-	// While reads are late, one worker runs up to maxTurnStepCount steps, until it has taken maxTurnDuration. On
-	// a saturated core each hand-off waits for tens of milliseconds and is charged, where most steps take under one.
-	maxTurnStepCount, maxTurnDuration = 32, 4 * time.Millisecond
+	// The own steps of recovery, and the answers to the comparisons of other servers, get these multiples
+	// of the share as CPU time. journal/recovery-share.md has the measurements.
+	recoveryShareFactor, answerShareFactor = 8, 4
+	// minWriteConcurrency lets the pages of two sessions share an fsync while reads are late.
+	minWriteConcurrency = 2
 )
 
 // Class orders the steps of one keyspace. A higher one goes first.
 type Class uint8
 
 const (
-	// ClassUpkeep is repair, spreads, handoff and expiry.
+	// ClassUpkeep is repair, spreads, handoff and expiry. It shares the budget of bulk writes.
 	ClassUpkeep Class = iota
-	// ClassCopy gains coverage.
+	// ClassCopy gains coverage. It and the next class are recovery, which has a share of its own.
 	ClassCopy
 	// ClassVerification regains withheld coverage. It moves few records, and the copies of other servers wait for it.
 	ClassVerification
 	classCount
 )
 
-// Scheduler paces the background work of a server in all its keyspaces: bulk writes, copies, verification,
-// repair, spreads and handoff. Both ends charge their work. The initiator's steps wait for its own budget,
-// and its requests for the pause that the other end has named. A request is served at once, so none times out.
+// Scheduler paces the background work of a server in all its keyspaces. Bulk writes and upkeep share a budget of wall time.
+// Recovery, and the answers to comparisons, each have one of CPU time, so no amount of writes delays them.
+// The initiator's steps wait for its own budget, and its requests for the pause that the other end
+// has named. A request waits for no budget, so none times out.
 type Scheduler struct {
-	host      host.Host
-	budget    flow.BackgroundBudget
-	isProbing bool
-	keyspaces []*Budget
-	// runningCount is the steps that have started, and takenCount all that ever have.
-	runningCount, takenCount int
-	// startTime is when the next step starts even if served requests keep the budget in debt.
-	startTime time.Duration
-	timer     *host.Timer
+	host                         host.Host
+	budget                       flow.BackgroundBudget
+	recoveryBudget, answerBudget flow.CPUBudget
+	isProbing                    bool
+	// recoveryWrites is the steps of recovery that wait for the disk, and so must not take the turn of the others.
+	upkeep, recovery, recoveryWrites, answers *executor
+	// upkeepStartTime is when the next step of upkeep starts even if bulk writes keep the budget in debt.
+	upkeepStartTime time.Duration
 }
 
 // Budget is one keyspace's access to the Scheduler.
@@ -60,131 +57,83 @@ type Budget struct {
 	IsUrgent func() bool
 	// isIndexPending reports whether this keyspace's steps would wait in its store.
 	isIndexPending func() bool
-	// queues has the waiting steps, in ascending order of priority: for each class, the first steps of sessions and then the later ones.
-	queues [2 * classCount][]step
-}
-
-type step struct {
-	work, done func()
-	// takenCount is that of the Scheduler when the step became the first of its queue.
-	takenCount int
 }
 
 // NewScheduler returns the scheduler of the server that runs on h.
 func NewScheduler(h host.Host) *Scheduler {
 	s := &Scheduler{host: h}
-	s.timer = host.NewTimer(h, s.startSteps)
+	s.recoveryBudget, s.answerBudget = flow.NewCPUBudget(&s.budget, recoveryShareFactor), flow.NewCPUBudget(&s.budget, answerShareFactor)
+	s.upkeep = s.newExecutor(1, func(now time.Duration) time.Duration { return min(s.budget.GetPause(now), s.upkeepStartTime-now) }, s.offloadUpkeep)
+	s.recovery = s.newExecutor(1, s.recoveryBudget.GetPause, s.newMeteredOffload(&s.recoveryBudget))
+	s.recoveryWrites = s.newExecutor(minWriteConcurrency, s.recoveryBudget.GetPause, s.newMeteredOffload(&s.recoveryBudget))
+	s.answers = s.newExecutor(1, func(time.Duration) time.Duration { return 0 }, s.newMeteredOffload(&s.answerBudget))
 	return s
 }
 
 // AddKeyspace returns a Budget that is not urgent.
 func (s *Scheduler) AddKeyspace() *Budget {
-	b := &Budget{Scheduler: s, IsUrgent: func() bool { return false }, isIndexPending: func() bool { return false }}
-	s.keyspaces = append(s.keyspaces, b)
-	return b
+	return &Budget{Scheduler: s, IsUrgent: func() bool { return false }, isIndexPending: func() bool { return false }}
 }
 
 // AddReadDelay records how long a read has waited for its handler.
 func (s *Scheduler) AddReadDelay(delay time.Duration) { s.budget.AddReadDelay(delay, s.host.Uptime()) }
 
 // Offload is host.Host.Offload for a step of work that this server has initiated. It starts as the budget allows.
-func (b *Budget) Offload(class Class, work, done func()) { b.addStep(&b.queues[2*class+1], work, done) }
+func (b *Budget) Offload(class Class, work, done func()) {
+	b.selectExecutor(class, b.recovery).addStep(b, class.getRank(false), work, done)
+}
 
 // OffloadFirst is Offload for the first step of a session, which yields to the sessions of its class that have begun.
 // A catch-up starts dozens at once. In turns, all would end late, and find the same differences.
 func (b *Budget) OffloadFirst(class Class, work, done func()) {
-	b.addStep(&b.queues[2*class], work, done)
+	b.selectExecutor(class, b.recovery).addStep(b, class.getRank(true), work, done)
 }
 
-func (b *Budget) addStep(queue *[]step, work, done func()) {
-	*queue = append(*queue, step{work, done, b.takenCount})
-	b.startSteps()
+// OffloadWrite is Offload for a step that waits for an fsync.
+func (b *Budget) OffloadWrite(class Class, work, done func()) {
+	b.selectExecutor(class, b.recoveryWrites).addStep(b, class.getRank(false), work, done)
 }
 
-// selectQueue returns the queue of the next step, or nil if all are empty. It also updates the budget's urgency.
-func (s *Scheduler) selectQueue(now time.Duration) (selected *[]step) {
-	isUrgent, hasLateReads, highestPriority := false, s.budget.HasLateReads(now), 0
-	for _, b := range s.keyspaces {
-		if b.isIndexPending() {
-			s.timer.Schedule(indexPollInterval)
-			continue
-		}
-		isKeyspaceUrgent := hasLateReads && b.IsUrgent()
-		for rank := range b.queues {
-			queue := &b.queues[rank]
-			if len(*queue) == 0 {
-				continue
-			}
-			if isKeyspaceUrgent {
-				rank += len(b.queues)
-			}
-			if priority := 1 + rank*maxPassedCount + s.takenCount - (*queue)[0].takenCount; priority > highestPriority {
-				selected, highestPriority = queue, priority
-			}
-		}
-		isUrgent = isUrgent || isKeyspaceUrgent
+// OffloadAnswer is host.Host.Offload for a comparison or a pull of another server. Its reply should name GetAnswerPause.
+func (b *Budget) OffloadAnswer(work, done func()) { b.answers.addStep(b, 0, work, done) }
+
+func (s *Scheduler) selectExecutor(class Class, recovery *executor) *executor {
+	if class == ClassUpkeep {
+		return s.upkeep
 	}
-	s.budget.SetUrgent(isUrgent, now)
-	return selected
+	return recovery
 }
 
-func (s *Scheduler) startSteps() {
-	for now := s.host.Uptime(); s.runningCount < s.budget.GetConcurrency(now); {
-		queue := s.selectQueue(now)
-		if queue == nil {
-			return
-		}
-		if pause := min(s.budget.GetPause(now), s.startTime-now); pause > 0 {
-			s.timer.Schedule(min(pause, maxCheckInterval))
-			s.probeDelay()
-			return
-		}
-		stepCount := 1
-		if s.budget.HasLateReads(now) {
-			stepCount = min(len(*queue), maxTurnStepCount)
-		}
-		s.startTurn(queue, stepCount)
+// getRank returns the priority of a step within its keyspace.
+func (c Class) getRank(isFirstStep bool) int {
+	if isFirstStep {
+		return 2 * int(c)
 	}
+	return 2*int(c) + 1
 }
 
-// startTurn runs up to stepCount steps of queue in one piece of offloaded work, and puts the others back.
-func (s *Scheduler) startTurn(queue *[]step, stepCount int) {
-	steps, doneCount, startTime := slices.Clone((*queue)[:stepCount]), 0, s.host.Uptime()
-	clear((*queue)[:stepCount])
-	*queue, s.runningCount, s.takenCount = (*queue)[stepCount:], s.runningCount+1, s.takenCount+1
-	markFirst := func() {
-		if len(*queue) > 0 {
-			(*queue)[0].takenCount = s.takenCount
-		}
-	}
-	markFirst()
-	s.OffloadRequest(func() { doneCount = s.runSteps(steps) }, func() {
+func (s *Scheduler) offloadUpkeep(work, done func()) {
+	startTime := s.host.Uptime()
+	s.OffloadRequest(work, func() {
 		endTime := s.host.Uptime()
-		s.runningCount, s.startTime = s.runningCount-1, endTime+s.budget.GetMaxPause(endTime-startTime, endTime)
-		if doneCount < len(steps) {
-			*queue = slices.Concat(steps[doneCount:], *queue)
-			markFirst()
-		}
-		for _, finished := range steps[:doneCount] {
-			finished.done()
-		}
-		s.startSteps()
+		s.upkeepStartTime = endTime + s.budget.GetMaxPause(endTime-startTime, endTime)
+		done()
 	})
 }
 
-// runSteps returns how many of the first steps it has run. A virtual clock stands still
-// during work, and its host charges each offload as one step, so that gets only one.
-func (s *Scheduler) runSteps(steps []step) (doneCount int) {
-	for startTime := s.host.Uptime(); ; {
-		steps[doneCount].work()
-		doneCount++
-		if duration := s.host.Uptime() - startTime; doneCount == len(steps) || duration == 0 || duration >= maxTurnDuration {
-			return doneCount
-		}
+// newMeteredOffload returns a host.Host.Offload that charges budget.
+func (s *Scheduler) newMeteredOffload(budget *flow.CPUBudget) func(work, done func()) {
+	return func(work, done func()) {
+		s.probeDelay()
+		budget.BeginWork(s.host.Uptime())
+		s.host.OffloadMetered(work, func(cpuTime time.Duration) {
+			budget.EndWork(cpuTime, s.host.Uptime())
+			done()
+		})
 	}
 }
 
-// OffloadRequest is host.Host.Offload for another peer's request. It charges the time until done.
+// OffloadRequest is host.Host.Offload for another peer's bulk write. It charges the time until done.
 func (s *Scheduler) OffloadRequest(work, done func()) {
 	s.probeDelay()
 	s.budget.BeginWork(s.host.Uptime())
@@ -208,10 +157,15 @@ func (s *Scheduler) probeDelay() {
 	})
 }
 
-// GetPause returns the pause that a reply asks of its caller. It is 0 while reads are prompt.
+// GetAnswerPause returns the pause that the reply to a pull asks of its caller. It is 0 while reads are prompt.
+func (s *Scheduler) GetAnswerPause() wire.Pause {
+	return wire.NewPause(s.answerBudget.GetPause(s.host.Uptime()))
+}
+
+// GetPause returns the pause that any other reply asks of its caller. It is 0 while reads are prompt.
 func (s *Scheduler) GetPause() wire.Pause { return wire.NewPause(s.budget.GetPause(s.host.Uptime())) }
 
-// HasLateReads reports whether the budget limits work that is not urgent.
+// HasLateReads reports whether the budget limits background work.
 func (s *Scheduler) HasLateReads() bool { return s.budget.HasLateReads(s.host.Uptime()) }
 
 // IsLimited reports whether reads are late, so that work for which nobody waits should be postponed.
@@ -223,9 +177,17 @@ func (b *Budget) Wait(pause wire.Pause, next func()) {
 		next()
 		return
 	}
-	delay := min(host.Jitter(b.host, pause.GetDuration()), flow.MaxPause)
-	if b.IsUrgent() {
-		delay /= flow.UrgentShareFactor
+	b.host.AfterFunc(b.drawDelay(pause), next)
+}
+
+// GetResumeTime returns the uptime at which Wait would end, or 0 if pause is 0.
+func (b *Budget) GetResumeTime(pause wire.Pause) time.Duration {
+	if pause == 0 {
+		return 0
 	}
-	b.host.AfterFunc(delay, next)
+	return b.host.Uptime() + b.drawDelay(pause)
+}
+
+func (b *Budget) drawDelay(pause wire.Pause) time.Duration {
+	return min(host.Jitter(b.host, pause.GetDuration()), flow.MaxPause)
 }

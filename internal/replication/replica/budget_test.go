@@ -28,20 +28,73 @@ func newLateScheduler() (*virtual.Network, *Scheduler) {
 }
 
 func TestStepsKeepToTheShareAndRequestsDoNotWait(t *testing.T) {
-	for isUrgent, expectedCount := range map[bool]int{false: 10, true: 80} {
+	for class, expectedCount := range map[Class]int{ClassUpkeep: 40, ClassCopy: 320} {
 		network, s := newLateScheduler()
-		b, doneCount, isServed := s.AddKeyspace(), 0, false
-		b.IsUrgent = func() bool { return isUrgent }
-		for range 200 {
-			b.Offload(ClassUpkeep, func() {}, func() { doneCount++ })
+		b, doneCount, servedCount := s.AddKeyspace(), 0, 0
+		for range 800 {
+			b.Offload(class, func() {}, func() { doneCount++ })
 		}
-		if network.Run(160 * stepDuration); doneCount < expectedCount*9/10 || doneCount > expectedCount*11/10 {
-			t.Errorf("with isUrgent %t, %d steps took the time of 160, expected about %d", isUrgent, doneCount, expectedCount)
+		if network.Run(640 * stepDuration); doneCount < expectedCount*9/10 || doneCount > expectedCount*11/10 {
+			t.Errorf("%d steps of class %d took the time of 640, expected about %d", doneCount, class, expectedCount)
 		}
-		b.OffloadRequest(func() {}, func() { isServed = true })
-		if network.Run(stepDuration); !isServed {
-			t.Errorf("with isUrgent %t, a request has waited for the steps", isUrgent)
+		b.OffloadRequest(func() {}, func() { servedCount++ })
+		b.OffloadAnswer(func() {}, func() { servedCount++ })
+		if network.Run(stepDuration); servedCount != 2 {
+			t.Errorf("a request has waited for the steps of class %d", class)
 		}
+	}
+}
+
+func TestBulkWritesDelayNoRecoveryAtEitherEnd(t *testing.T) {
+	network, s := newLateScheduler()
+	b, doneCount := s.AddKeyspace(), 0
+	var write func()
+	write = func() { b.OffloadRequest(func() {}, write) }
+	write()
+	network.Run(time.Second)
+	for range 200 {
+		b.Offload(ClassCopy, func() {}, func() { doneCount++ })
+	}
+	if network.Run(160 * stepDuration); doneCount < 72 || b.GetAnswerPause() != 0 || b.GetPause() == 0 {
+		t.Errorf("%d steps took the time of 160, and the pauses are %d ms for a pull and %d ms for a write, expected about 80 and only the latter", doneCount, b.GetAnswerPause(), b.GetPause())
+	}
+}
+
+func TestAnswersBeyondTheirShareNameAPause(t *testing.T) {
+	network, s := newLateScheduler()
+	b := s.AddKeyspace()
+	for range 20 {
+		b.OffloadAnswer(func() {}, func() {})
+	}
+	// At a share of 1/4 they take 80 steps' time, of which 20 have passed and 4 are a burst.
+	if network.Run(20 * stepDuration); (b.GetAnswerPause().GetDuration() - 56*stepDuration).Abs() > stepDuration {
+		t.Errorf("the pause is %d ms, expected about %v", b.GetAnswerPause(), 56*stepDuration)
+	}
+}
+
+// slowDiskHost ends metered work after a wait that uses no CPU time.
+type slowDiskHost struct {
+	host.Host
+	syncDelay time.Duration
+}
+
+func (h *slowDiskHost) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
+	syncDelay := h.syncDelay
+	h.Host.OffloadMetered(work, func(cpuTime time.Duration) { h.AfterFunc(syncDelay, func() { done(cpuTime) }) })
+}
+
+func TestWaitForTheDiskHoldsNoTurnAndIsNotCharged(t *testing.T) {
+	network, s := newLateScheduler()
+	h := &slowDiskHost{Host: s.host, syncDelay: time.Second}
+	s.host = h
+	b, doneCount := s.AddKeyspace(), 0
+	b.OffloadWrite(ClassCopy, func() {}, func() {})
+	h.syncDelay = 0
+	for range 200 {
+		b.Offload(ClassCopy, func() {}, func() { doneCount++ })
+	}
+	if network.Run(160 * stepDuration); doneCount < 72 {
+		t.Errorf("%d steps took the time of 160 beside an fsync of 1 s, expected about 80", doneCount)
 	}
 }
 
@@ -64,7 +117,8 @@ func TestUrgentAndLaterStepsGoFirstAndNoneStarves(t *testing.T) {
 func TestHigherClassGoesFirst(t *testing.T) {
 	network, s := newLateScheduler()
 	b, order := s.AddKeyspace(), ""
-	b.Offload(ClassUpkeep, func() {}, func() {}) // the others queue behind it
+	b.Offload(ClassUpkeep, func() {}, func() {}) // the others of its executor queue behind each
+	b.Offload(ClassCopy, func() {}, func() {})
 	b.Offload(ClassUpkeep, func() {}, func() { order += "u" })
 	b.OffloadFirst(ClassCopy, func() {}, func() { order += "c" })
 	b.OffloadFirst(ClassVerification, func() {}, func() { order += "v" })
@@ -82,9 +136,9 @@ type workingHost struct {
 
 func (h *workingHost) Uptime() time.Duration { return h.Host.Uptime() + h.workDuration }
 
-func (h *workingHost) Offload(work, done func()) {
+func (h *workingHost) OffloadMetered(work func(), done func(cpuTime time.Duration)) {
 	h.offloadCount++
-	h.Host.Offload(work, done)
+	h.Host.OffloadMetered(work, done)
 }
 
 func TestShortStepsShareAnOffloadWhileReadsAreLate(t *testing.T) {
