@@ -111,7 +111,8 @@ var errStoreDamaged = errors.New("a record store is damaged")
 func (d *daemon) runPeer(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if workqueue.RelaxMonitor(); d.settings.Role == config.RoleServer {
+	defer workqueue.TunePeerProcess()()
+	if d.settings.Role == config.RoleServer {
 		heap.Limit(ctx)
 		heap.ReleaseStartupMemory(ctx)
 	} else {

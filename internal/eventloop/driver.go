@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -44,7 +43,7 @@ func (d systemDriver) StartTimer(delay time.Duration, callback func()) (cancel f
 	return func() { d.timers.Stop(timer) }
 }
 
-func (systemDriver) GetCoreCount() int { return runtime.GOMAXPROCS(0) }
+func (systemDriver) GetCoreCount() int { return workqueue.GetCoreCount() }
 
 func (systemDriver) NewWorkers(count int) Workers { return workqueue.New(count, math.MaxInt) }
 

@@ -44,6 +44,7 @@ func (l *Loop) runGoroutine() {
 	defer close(l.done)
 	for isClosed := false; !isClosed; {
 		<-l.wakeup
+		workqueue.EnablePreemption()
 		l.mutex.Lock()
 		l.runCallbacks(false)
 		isClosed = l.isClosed

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 const (
@@ -87,7 +87,7 @@ func newReaderPool(n *Node, c Config) *readerPool {
 	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{{&n.process, n.peer.Find, n.peer.Finder}}, activeCount: 1, seed: maphash.MakeSeed()}
 	p.settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
 	// Each loop needs about one more core for its socket and its callers.
-	p.maxCount = cmp.Or(c.MaxReaderCount, min(runtime.GOMAXPROCS(0)/2, maxDefaultReaderCount))
+	p.maxCount = cmp.Or(c.MaxReaderCount, min(workqueue.GetCoreCount()/2, maxDefaultReaderCount))
 	if c.Conn != nil || c.Hooks.WrapHost != nil {
 		p.maxCount = 1 // an added loop would bypass them
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,7 +42,7 @@ type handshakeQueue struct {
 }
 
 func newHandshakeQueue(processPacket func([]byte, netip.AddrPort)) *handshakeQueue {
-	return &handshakeQueue{processPacket: processPacket, workers: workqueue.New(max(1, runtime.GOMAXPROCS(0)/2), maxQueuedPacketCount)}
+	return &handshakeQueue{processPacket: processPacket, workers: workqueue.New(max(1, workqueue.GetCoreCount()/2), maxQueuedPacketCount)}
 }
 
 // addPacket may modify packet, but does not retain it.

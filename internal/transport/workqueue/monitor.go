@@ -1,7 +1,6 @@
 package workqueue
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +16,6 @@ var monitorWakeTime atomic.Int64
 func WakeMonitor() {
 	now, last := ReadClock(), monitorWakeTime.Load()
 	if now-time.Duration(last) > monitorWakeInterval && monitorWakeTime.CompareAndSwap(last, int64(now)) {
-		_, _ = os.Lstat("") // any system call serves
+		wakeMonitorThread()
 	}
 }

@@ -12,16 +12,26 @@ import (
 // timerSlack is by how much the kernel may lengthen a thread's sleep. It does not apply to an Alarm.
 const timerSlack = time.Millisecond
 
-// RelaxMonitor makes the runtime's monitor thread poll about once per timerSlack. After each
+// relaxMonitor makes the runtime's monitor thread poll about once per timerSlack. After each
 // blocking system call it would poll every 20 µs, which takes a tenth of the CPU time of a
 // server that stores records. A thread's slack cannot be set by itself, so this affects the
-// whole process, and only a command may call it. A binary with cgo needs CAP_SYS_NICE for it.
-func RelaxMonitor() {
+// whole process. A binary with cgo needs CAP_SYS_NICE for it.
+func relaxMonitor() {
 	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0); errno == 0 {
 		return
 	}
-	threads, _ := os.ReadDir("/proc/self/task") // a thread with the default slack only costs CPU time
-	for _, thread := range threads {
-		_ = os.WriteFile("/proc/"+thread.Name()+"/timerslack_ns", strconv.AppendInt(nil, int64(timerSlack), 10), 0)
+	for _, thread := range listThreads() { // a thread with the default slack only costs CPU time
+		_ = os.WriteFile("/proc/"+strconv.Itoa(thread)+"/timerslack_ns", strconv.AppendInt(nil, int64(timerSlack), 10), 0)
 	}
+}
+
+// listThreads returns the ids of the process's threads, or none without /proc.
+func listThreads() (ids []int) {
+	entries, _ := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		if id, err := strconv.Atoi(entry.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -2,5 +2,5 @@
 
 package workqueue
 
-// RelaxMonitor has an effect only on Linux.
-func RelaxMonitor() {}
+// relaxMonitor has an effect only on Linux.
+func relaxMonitor() {}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -92,7 +91,7 @@ func (s *source) attach() error {
 			s.poller = p
 		}
 	}
-	if s.poller == nil || s.poller.sourceCounts[s.kind] > 0 && len(registry.pollers) < runtime.GOMAXPROCS(0) || s.kind == kindWatch && s.poller.sourceCounts[kindWatch] >= maxWatchCount {
+	if s.poller == nil || s.poller.sourceCounts[s.kind] > 0 && len(registry.pollers) < GetCoreCount() || s.kind == kindWatch && s.poller.sourceCounts[kindWatch] >= maxWatchCount {
 		if added, err := openPoller(); err == nil {
 			s.poller, registry.pollers = added, append(registry.pollers, added)
 		} else if s.poller == nil {

@@ -73,6 +73,7 @@ func (q *Queue) startWorker() {
 }
 
 func (q *Queue) runWorker() {
+	EnablePreemption()
 	start := ReadClock()
 	q.mutex.Lock()
 	for q.hasStartingWorker = false; q.tasks.Len() > 0; q.runningCount-- {

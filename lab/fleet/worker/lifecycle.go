@@ -61,7 +61,7 @@ func (s *Service) Start(request Request[Start], started *world.Started) error {
 		return fmt.Errorf("prepare the disk of node %d: %w", id, err)
 	}
 	if !s.setup.IsCoordinator {
-		s.relaxOnce.Do(workqueue.RelaxMonitor)
+		s.tuneOnce.Do(func() { s.stopTuning = workqueue.TunePeerProcess() })
 	}
 	i, err := s.startInstance(request.Run, request.Argument)
 	if err != nil {

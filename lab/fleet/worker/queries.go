@@ -95,8 +95,10 @@ func (load *QueryLoad) send(ctx context.Context, readers []Reader) QueryCounts {
 	return QueryCounts{int(correctCount.Load()), int(wrongCount.Load())}
 }
 
-// SetThreadCount sets GOMAXPROCS.
-func (*Service) SetThreadCount(count int, _ *None) error {
+// SetThreadCount fixes GOMAXPROCS.
+func (s *Service) SetThreadCount(count int, _ *None) error {
+	s.tuneOnce.Do(func() { s.stopTuning = func() {} })
+	s.stopTuning()
 	runtime.GOMAXPROCS(count)
 	return nil
 }

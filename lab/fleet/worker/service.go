@@ -29,8 +29,9 @@ type Service struct {
 	// saveSemaphore is that of every queuedState.
 	saveSemaphore chan struct{}
 
-	// relaxOnce applies the timer slack of a peer's process, which another system's workers do not get.
-	relaxOnce sync.Once
+	// tuneOnce applies the settings of a peer's process, which another system's workers do not get, and sets stopTuning.
+	tuneOnce   sync.Once
+	stopTuning func()
 
 	mutex     sync.Mutex
 	instances map[world.NodeID]*instance
