@@ -59,7 +59,7 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 	}
 	r := read{
 		ReadHandler: h, Read: query.Read, query: query, network: h.Router.Network.ID, prefix: query.Prefix, pageSize: firstPageSize, cutoff: h.Router.GetRetentionCutoff(),
-		snapshot: h.Member.NewSnapshot(), dormancy: dormancyCheck{deadlines: h.NewDeadlines(), retainedKeys: h.GetHiddenSuperset()},
+		snapshot: h.Member.NewSnapshot(), dormancy: h.newDormancyCheck(),
 	}
 	if len(r.Multihash) > 0 {
 		r.prefix = keyspace.NewPrefix(h.Scheme.Locate(r.Multihash), keyspace.BitCount)

@@ -1,0 +1,55 @@
+package recovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+// isServedToReaders reports whether server answers a read of content with a page.
+func isServedToReaders(n *simtest.Network, server *simulation.Node, content []byte) bool {
+	request := &wire.Query{
+		Context: wire.Context{Keyspace: simtest.OldVersion}, Prefix: keyspace.NewPrefix(locate(content), 64), Read: &wire.Read{ReaderVersion: simtest.OldVersion},
+	}
+	reply := simulation.Await(n.Cluster, func(done func(wire.Message)) {
+		server.Peer.HandleRequest(host.Caller{}, request, done)
+	})
+	return len(reply.(*wire.QueryReply).Groups) > 0
+}
+
+// A withdrawal goes only to the replicas, and a walk reads the other servers of the region too.
+func TestDisplacedHolderServesNoWithdrawnRecord(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLifetime)
+	displaced, retained := displace(n, n.Store(n.OldClient, 300))
+	n.ExpectFound(retained, n.OldClient, n.OldClient) // which brings the new view
+	n.Withdraw(n.OldClient, retained)
+	n.Run(time.Minute + 2*n.Config.RepairInterval)
+	if records := displaced.GetRecords(simtest.OldVersion, retained[0]); len(records) != 1 || records[0].Lease.IsWithdrawal {
+		t.Fatalf("the displaced holder has the records %v, expected one without a withdrawal", records)
+	}
+	if isServedToReaders(n, displaced, retained[0]) {
+		t.Error("the displaced holder serves a withdrawn record")
+	}
+}
+
+func TestDisplacedHolderServesItsRecordsOnceItMayBeAmongTheClosest(t *testing.T) {
+	for name, isCutOff := range map[string]bool{"successor": false, "cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLifetime, disableRepair)
+			displaced, retained := displace(n, n.Store(n.OldClient, 300))
+			if isCutOff {
+				n.Partition([]*simulation.Node{displaced})
+			} else {
+				n.GetServers()[20].Crash()
+			}
+			if n.Run(2 * n.Config.MembershipLease); !isServedToReaders(n, displaced, retained[0]) {
+				t.Error("the displaced holder omits a retained record")
+			}
+		})
+	}
+}
