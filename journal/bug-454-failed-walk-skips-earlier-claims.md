@@ -10,8 +10,8 @@ State: fixed
 
 **Fix.** A missing view ends the search only if everything that the catalog has sent to that keyspace has expired.
 
-**Tests.** `TestWithdrawalHidesAnEarlierClaimInV2AfterAFailedWalk` fails without the fix. The tester's script passed with it, in one run. The tester proposed the fix, and no other tester has tried it.
+**Tests.** `TestWithdrawalHidesAnEarlierClaimInV2AfterAFailedWalk` fails without the fix. The tester's script passed with it, in one run. The tester proposed the fix.
 
 **Cost**, by reading: if v2 has really lost all its servers, withdrawals stay pending until the catalog's last lease there expires.
 
-**Not covered**, by reading: a missing view still ends the search for the claims of a lost catalog (`mayHaveUnknownCopies`).
+**Not covered** were the claims of a lost catalog ([bug 455](bug-455-withdrawal-skips-lost-claims-in-v2.md)), and a view with too few members ([bug 458](bug-458-small-view-ends-search-for-claims.md)).

@@ -17,7 +17,7 @@ A save marks all serials and leases as sent in the keyspaces that are being writ
 The provider's own writes are not all:
 
 - **Holders convert records** while v2 is required, perhaps while the provider is offline. The state has the last policy that it accounts for, and a later one that has ever required v2 marks all of v2.
-- **A lost or restored catalog, or one of an earlier release, has no account** of some claims. For one lifetime their withdrawals also go to v2 if it has servers. They go to v1 if their serial was once written there, or if a holder has named the claim and old readers are served.
+- **A lost or restored catalog, or one of an earlier release, has no account** of some claims. For one lifetime after [any start](bug-455-withdrawal-skips-lost-claims-in-v2.md), withdrawals also go to v2 if it has had servers. After a known loss they go to v1 if their serial was once written there, or if a holder has named the claim and old readers are served.
 
 The keyspaces that a withdrawal still needs are chosen after its attempt, when the replies have brought the newest policy.
 

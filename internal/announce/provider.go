@@ -61,6 +61,9 @@ type Provider struct {
 	// sentCopies is at most what the catalog has saved. reachedKeyspaces has those in which a write of this run has found servers.
 	sentCopies       sentCopies
 	reachedKeyspaces keyspace.Versions
+	// earlierRunExpiry is at least that of any lease of an earlier run. emptyKeyspaces has those that had no server for such a lease.
+	earlierRunExpiry int64
+	emptyKeyspaces   keyspace.Versions
 	// lastOutdatedExpiry and highestExpiry are those of the signer after the last edit.
 	lastOutdatedExpiry, highestExpiry int64
 	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.

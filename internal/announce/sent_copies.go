@@ -43,6 +43,7 @@ func (s *sentCopies) Code(c *codec.Codec) {
 
 // resumeSentCopies takes the state of the last run. Without sentCopies, its schedules show which keyspaces it wrote.
 func (p *Provider) resumeSentCopies(saved *savedState) {
+	p.earlierRunExpiry = max(p.highestExpiry, p.Router.Network.GetMaxExpiry(p.getNow()).UnixMilli())
 	if saved.sentCopies != nil {
 		p.sentCopies = *saved.sentCopies
 		return
@@ -59,7 +60,7 @@ func (p *Provider) resumeSentCopies(saved *savedState) {
 }
 
 func (p *Provider) markEarlierRunsUnknown() {
-	p.sentCopies.unknown = copyBounds{p.startSerial - 1, max(p.highestExpiry, p.Router.Network.GetMaxExpiry(p.getNow()).UnixMilli())}
+	p.sentCopies.unknown = copyBounds{p.startSerial - 1, p.earlierRunExpiry}
 }
 
 // hasUnsavedConversions reports whether holders may have converted records into version that sentCopies does not cover.
@@ -141,22 +142,29 @@ func (p *Provider) mayHaveCopies(version keyspace.Version, serial uint64) bool {
 	return p.isRequired(version) || serial <= bounds.lastSerial && !p.hasPassed(bounds.expiry) || p.hasUnsavedConversions(version)
 }
 
-// mayHaveEarlierClaims reports whether version may have claims for any id, whatever its present serial. It
-// omits the base keyspace, to which a search would reveal the regions of ids that were never written there.
+// mayHaveEarlierClaims reports whether the catalog may have sent version claims for any id, whatever its present serial.
+// It omits the base keyspace, to which a search would reveal the regions of ids that were never written there.
 func (p *Provider) mayHaveEarlierClaims(version keyspace.Version) bool {
 	return version != keyspace.BaseVersion && !p.hasPassed(p.sentCopies.bounds[version].expiry)
 }
 
-// mayHaveUnknownCopies reports whether another run may have sent the claim with serial to version.
-func (p *Provider) mayHaveUnknownCopies(version keyspace.Version, serial uint64, isOfCatalog bool) bool {
-	unknown := p.sentCopies.unknown
+// mayHaveLostClaims is mayHaveEarlierClaims for runs of which the catalog has no account. Any start may follow one, since
+// nothing shows the restore of a block device.
+func (p *Provider) mayHaveLostClaims(version keyspace.Version) bool {
 	// A downgrade goes back by one version.
-	if version > max(p.getVersion(), keyspace.BaseVersion+1) || p.hasPassed(unknown.expiry) || unknown.lastSerial < serial && serial <= p.lastSerial {
+	return version != keyspace.BaseVersion && version <= max(p.getVersion(), keyspace.BaseVersion+1) &&
+		!p.emptyKeyspaces.Contains(version) && !p.hasPassed(max(p.earlierRunExpiry, p.sentCopies.unknown.expiry))
+}
+
+// mayHaveUnknownBaseCopies reports whether another run may have sent the claim with serial to the base keyspace.
+func (p *Provider) mayHaveUnknownBaseCopies(serial uint64, isOfCatalog bool) bool {
+	unknown := p.sentCopies.unknown
+	if p.hasPassed(unknown.expiry) || unknown.lastSerial < serial && serial <= p.lastSerial {
 		return false
 	}
 	// A withdrawal reveals its region to the base keyspace, so it needs some reason to go there.
 	servesOldReaders := p.Router.Directory.GetPolicy().MinReadVersion == keyspace.BaseVersion
-	return version != keyspace.BaseVersion || serial <= p.sentCopies.bounds[version].lastSerial || !isOfCatalog && servesOldReaders
+	return serial <= p.sentCopies.bounds[keyspace.BaseVersion].lastSerial || !isOfCatalog && servesOldReaders
 }
 
 // isLeaseDelivered reports whether a write of only leases in version has ended for one record. A keyspace

@@ -30,7 +30,7 @@ type withdrawalPage struct {
 	sent map[uint64]store.PendingWithdrawal
 	// overtakenSerial is findFirstOvertakenSerial at the start. A withdrawal that follows it must repeat its search.
 	overtakenSerial uint64
-	// unusable has the keyspaces in which the page has found too few servers for any write.
+	// unusable has the keyspaces for which checkServerCount has found too few servers.
 	unusable keyspace.Versions
 	// remaining has the unverified claims that holders have named, and that are not saved yet.
 	remaining map[wire.RemainingClaim]bool
@@ -63,11 +63,18 @@ func (g *withdrawalPage) send(done func(failed []uint64)) {
 }
 
 // isAwaited reports whether version has yet to confirm withdrawal. Unless this catalog may have
-// sent the record there, it is needed only for the id's other claims, and only if it has servers.
+// sent the record there, it is needed only for the id's other claims.
 func (g *withdrawalPage) isAwaited(version keyspace.Version, withdrawal *store.PendingWithdrawal) bool {
 	p, serial, isOfCatalog := g.provider, withdrawal.Serial, withdrawal.NextSerial != 0
-	return !withdrawal.Confirmed.Contains(version) && (p.mayHaveCopies(version, serial) ||
-		!g.unusable.Contains(version) && (p.isWritten(version) || isOfCatalog && p.mayHaveEarlierClaims(version) || p.mayHaveUnknownCopies(version, serial, isOfCatalog)))
+	switch {
+	case withdrawal.Confirmed.Contains(version):
+		return false
+	case p.mayHaveCopies(version, serial) || isOfCatalog && p.mayHaveEarlierClaims(version):
+		return true
+	case version == keyspace.BaseVersion:
+		return p.mayHaveUnknownBaseCopies(serial, isOfCatalog)
+	}
+	return !g.unusable.Contains(version) && (p.isWritten(version) || p.mayHaveLostClaims(version))
 }
 
 func (g *withdrawalPage) selectItems(version keyspace.Version) (items []store.Provided) {
@@ -84,20 +91,35 @@ func (g *withdrawalPage) sendIn(version keyspace.Version, done func()) {
 	if len(items) > 0 {
 		p.Router.Activate(version)
 	}
-	if !slices.ContainsFunc(items, func(item store.Provided) bool { return !p.mayHaveCopies(version, item.Serial) }) {
+	if version == keyspace.BaseVersion || !slices.ContainsFunc(items, func(item store.Provided) bool { return !p.mayHaveCopies(version, item.Serial) }) {
 		g.sendItems(version, items, done)
 		return
 	}
-	p.Router.Resolve(version, p.Key.ID().Position(), func(v *view.View, _ []identity.Endpoint) {
-		// A nil view may be a failed walk, which does not show that the catalog's earlier claims are gone.
-		isUnusable := !p.mayHaveEarlierClaims(version)
-		if v != nil {
-			isUnusable = len(v.Members) == 0 || version > p.getVersion() && len(v.Members) < wire.DelegateCount
-		}
-		if isUnusable {
+	g.checkServerCount(version, func(isUsable bool) {
+		if !isUsable {
 			g.unusable |= keyspace.NewVersions(version)
 		}
 		g.sendItems(version, g.selectItems(version), done)
+	})
+}
+
+// checkServerCount passes to done whether version has enough servers for a write, or may have them again while it has lost claims.
+func (g *withdrawalPage) checkServerCount(version keyspace.Version, done func(isUsable bool)) {
+	p, minCount := g.provider, 1
+	if version > p.getVersion() {
+		minCount = wire.DelegateCount
+	}
+	p.Router.Resolve(version, p.Key.ID().Position(), func(v *view.View, _ []identity.Endpoint) {
+		if hasServers := v != nil && len(v.Members) >= minCount; hasServers || !p.mayHaveLostClaims(version) {
+			done(hasServers)
+			return
+		}
+		p.Router.CountRecentServers(version, func(count int, err error) {
+			if err == nil && count == 0 {
+				p.emptyKeyspaces |= keyspace.NewVersions(version)
+			}
+			done(err != nil || count >= minCount)
+		})
 	})
 }
 

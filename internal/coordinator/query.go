@@ -23,7 +23,12 @@ func (c *Coordinator) getSeeds(request *wire.GetSeeds) wire.Message {
 	if failure := checkKeyspace(request.Keyspace); failure != nil {
 		return failure
 	}
-	return &wire.Seeds{Servers: c.roster.GetMembership(request.Keyspace).SampleMembers(c.host.Random(), request.Prefix, seedCount)}
+	membership := c.roster.GetMembership(request.Keyspace)
+	seeds := &wire.Seeds{Servers: membership.SampleMembers(c.host.Random(), request.Prefix, seedCount)}
+	if count := membership.GetFormerMemberCount(); count > 0 && len(seeds.Servers) < wire.DelegateCount {
+		seeds.FormerCount = new(wire.FormerMemberCount(count))
+	}
+	return seeds
 }
 
 func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {

@@ -58,6 +58,9 @@ func (m *Membership) FindServer(id identity.PeerID) *Server { return m.byID[id] 
 // GetMemberCount returns the number of listed servers.
 func (m *Membership) GetMemberCount() int { return m.root.memberCount }
 
+// GetFormerMemberCount returns the number of unlisted servers that were listed within the horizon.
+func (m *Membership) GetFormerMemberCount() int { return len(m.byID) - m.GetMemberCount() }
+
 // GetSuspectCount returns the number of suspects.
 func (m *Membership) GetSuspectCount() int { return len(m.ListSuspects()) }
 

@@ -286,10 +286,25 @@ func (m *GetSeeds) Code(c *codec.Codec) {
 }
 
 // Seeds is up to 8 random members of the keyspace.
-type Seeds struct{ Servers []identity.Endpoint }
+type Seeds struct {
+	Servers []identity.Endpoint
+	// FormerCount is nil if it is 0, or if Servers has at least DelegateCount.
+	FormerCount *FormerMemberCount
+}
+
+const formerMemberCountExtension = 0
 
 // Code implements codec.Value.
-func (m *Seeds) Code(c *codec.Codec) { codec.Slice(c, &m.Servers, MaxContactCount) }
+func (m *Seeds) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Servers, MaxContactCount)
+	codec.Extension(c, formerMemberCountExtension, &m.FormerCount)
+}
+
+// FormerMemberCount is the servers that a keyspace has listed within the horizon, and lists no more.
+type FormerMemberCount uint32
+
+// Code implements codec.Value.
+func (m *FormerMemberCount) Code(c *codec.Codec) { codec.Uint(c, m) }
 
 // GetStatus asks the leader for a NetworkStatus.
 type GetStatus struct{}

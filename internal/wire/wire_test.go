@@ -216,6 +216,8 @@ func removeExtensions(message Message) {
 		message.Search = nil
 	case *ExtendReply:
 		message.Found = nil
+	case *Seeds:
+		message.FormerCount = nil
 	}
 }
 
