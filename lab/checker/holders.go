@@ -39,6 +39,9 @@ func (c *checker) applyHolders(at history.Time, sample *history.Holders) {
 	if sampled == nil {
 		return
 	}
+	if len(sample.WithdrawalHolders) > 0 {
+		sampled.withdrawalSamples[sample.Keyspace] = append(sampled.withdrawalSamples[sample.Keyspace], withdrawalSample{at, sample.WithdrawalHolders})
+	}
 	if sampled.holders == nil {
 		sampled.holders = &holderState{}
 	}

@@ -13,6 +13,8 @@ type record struct {
 	announced []interval
 	// withdrawals omits those at expiry.
 	withdrawals []withdrawal
+	// withdrawalSamples has the lists so far that show a withdrawal, by keyspace.
+	withdrawalSamples [history.V2 + 1][]withdrawalSample
 	// runningAnnounceCount and lastAnnounceEnd describe the announces so far, while the index is built.
 	runningAnnounceCount int
 	lastAnnounceEnd      history.Time

@@ -32,10 +32,10 @@ func buildSampleIndex(events []history.Event) *sampleIndex {
 		united := index.rounds[getRoundKey(part)]
 		if united == nil {
 			united = &unitedSample{Holders: *part}
-			united.Holders.Holders, united.Expiry = nil, farFuture
+			united.Holders.Holders, united.WithdrawalHolders, united.Expiry = nil, nil, farFuture
 			index.rounds[getRoundKey(part)] = united
 		}
-		united.lastPart = part
+		united.lastPart, united.WithdrawalHolders = part, append(united.WithdrawalHolders, part.WithdrawalHolders...)
 		if len(part.Holders) > 0 {
 			united.Holders.Holders = append(united.Holders.Holders, part.Holders...)
 			united.Expiry = min(united.Expiry, part.Expiry)

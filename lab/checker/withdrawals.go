@@ -77,8 +77,35 @@ func (c *checker) mustHideStreamedRecord(r *record, span interval) bool {
 	repair := interval{span.start - c.getRepairDeadline(), span.end}
 	return !c.faults.disturbance.overlaps(repair) && !c.peers.hasServerStart(repair, func(session) bool { return true }) &&
 		c.hasEffectiveWithdrawal(r, repair, func(sending interval) bool {
-			return c.hasRunOutsideFaults(r.provider.peer, sending, c.header.WithdrawalDelay) || r.provider.hasConfirmation(sending, sending.end)
+			return (c.hasRunOutsideFaults(r.provider.peer, sending, c.header.WithdrawalDelay) || r.provider.hasConfirmation(sending, sending.end)) &&
+				!c.isWithdrawalDestroyed(r, interval{sending.start, repair.start})
 		})
+}
+
+// withdrawalSample is the history.Holders.WithdrawalHolders of one list.
+type withdrawalSample struct {
+	at      history.Time
+	holders []history.Peer
+}
+
+// isWithdrawalDestroyed reports whether, in some keyspace, the lists of span show holders of a withdrawal, and
+// each has lost its disk by the end of span. Repair there has no source then.
+func (c *checker) isWithdrawalDestroyed(r *record, span interval) bool {
+	return slices.ContainsFunc(r.withdrawalSamples[:], func(samples []withdrawalSample) bool {
+		hasHolders := false
+		for _, sample := range samples {
+			if !newInstant(sample.at).overlaps(span) {
+				continue
+			}
+			for _, peer := range sample.holders {
+				hasHolders = true
+				if !slices.ContainsFunc(c.peers.sessions[peer], func(run session) bool { return run.lostDisk && run.start > sample.at && run.start <= span.end }) {
+					return false
+				}
+			}
+		}
+		return hasHolders
+	})
 }
 
 // hasEffectiveWithdrawal reports whether some withdrawal is in force during span, and isSent holds for the time in which

@@ -105,3 +105,35 @@ func TestWithdrawalEndsThePromiseAndHidesTheRecord(t *testing.T) {
 		}
 	}
 }
+
+// Servers 0 and 1 have the withdrawal in v2 at 25 s, and those of lostDisks restart without it at 40 s.
+func TestStreamedRecordIsAllowedOnlyIfItsWithdrawalIsDestroyed(t *testing.T) {
+	addWithdrawalHolders := func(b *builder, at float64, keyspace history.Version, holders ...history.Peer) {
+		b.addHolders(at, keyspace).WithdrawalHolders = holders
+	}
+	for _, test := range []struct {
+		name          string
+		lostDisks     []history.Peer
+		build         func(*builder)
+		expectedCount int
+	}{
+		{"one holder is left", []history.Peer{0, 2}, func(*builder) {}, 1},
+		{"no holder is left", []history.Peer{0, 1}, func(*builder) {}, 0},
+		{"only v1 has a holder", []history.Peer{0, 1}, func(b *builder) { addWithdrawalHolders(b, 26, history.V1, 2) }, 0},
+		{"a restored disk has it", []history.Peer{0, 1}, func(b *builder) { addWithdrawalHolders(b, 50, history.V2, 1) }, 1},
+		{"a holder had only an earlier one", []history.Peer{0, 1}, func(b *builder) { addWithdrawalHolders(b, 5, history.V2, 2) }, 0},
+	} {
+		b := newBuilder(history.ServeBoth)
+		b.addConfirmedWithdrawal()
+		addWithdrawalHolders(b, 25, history.V2, 0, 1)
+		b.addStops(35, test.lostDisks...)
+		for _, peer := range test.lostDisks {
+			b.addServerStart(40, peer, history.V2, history.DiskStale)
+		}
+		test.build(b)
+		b.addStreamedHit(300)
+		if report := Check(b.events); report.ViolationCount != test.expectedCount || report.HistoryProblems.Count != 0 {
+			t.Errorf("%s: expected %d violations, got\n%v", test.name, test.expectedCount, report)
+		}
+	}
+}

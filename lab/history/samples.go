@@ -18,6 +18,8 @@ type Holders struct {
 	Position string `json:"position"`
 	// Holders must include every holder among the 20 closest running servers.
 	Holders []Peer `json:"holders,omitempty"`
+	// WithdrawalHolders has the sampled servers whose copies are all withdrawn.
+	WithdrawalHolders []Peer `json:"withdrawal_holders,omitempty"`
 	// Expiry is the earliest expiry among the listed copies. With 0, the list
 	// cannot establish that the record is stored.
 	Expiry Time `json:"expiry,omitempty"`

@@ -44,6 +44,9 @@ func (r *runner) sampleHolders(done func()) {
 			}
 		}
 	}
+	for i := range queries {
+		queries[i].IncludesWithdrawn = true
+	}
 	start, round := r.getTime(), 0
 	if r.lockstep != nil { // the timeline cannot wait for a sample
 		r.holderRound++
@@ -64,25 +67,31 @@ func (r *runner) recordHolders(start history.Time, round int, c *content, query 
 	for _, provider := range c.providers {
 		list := newHolderList(c, provider, query.Keyspace)
 		// A holder keeps the longest lease of each of the provider's claims.
-		expiries := map[world.NodeID]history.Time{}
+		expiries, hasWithdrawal := map[world.NodeID]history.Time{}, map[world.NodeID]bool{}
 		for _, held := range copies {
 			// A server that has restarted since may have another disk.
-			if server := r.population.nodes[held.Server]; held.Provider == provider.peerID && server.isRunning && server.startTime <= start {
+			switch server := r.population.nodes[held.Server]; {
+			case held.Provider != provider.peerID || !server.isRunning || server.startTime > start:
+			case held.IsWithdrawn:
+				hasWithdrawal[held.Server] = true
+			default:
 				expiries[held.Server] = max(expiries[held.Server], r.convertTime(held.Expiry))
 			}
 		}
 		for _, server := range query.Servers {
 			if expiry, isHolder := expiries[server]; isHolder {
 				list.Holders, list.Expiry = append(list.Holders, history.Peer(server)), min(expiry, cmp.Or(list.Expiry, expiry))
+			} else if hasWithdrawal[server] {
+				list.WithdrawalHolders = append(list.WithdrawalHolders, history.Peer(server))
 			}
 		}
-		if list.Round = round; len(list.Holders) > 0 || r.isObserver() {
+		if list.Round = round; len(list.Holders)+len(list.WithdrawalHolders) > 0 || r.isObserver() {
 			r.record(history.Event{Holders: list})
 		}
 	}
 	if c.isStoredDuring(start, r.getTime()+r.parameters.ClockTolerance) && r.monitor.installed.Required.Contains(query.Keyspace) {
 		isMissing := slices.ContainsFunc(query.Servers[:min(len(query.Servers), keyspace.ReplicaCount)], func(server world.NodeID) bool {
-			return !slices.ContainsFunc(copies, func(held world.Copy) bool { return held.Server == server })
+			return !slices.ContainsFunc(copies, func(held world.Copy) bool { return held.Server == server && !held.IsWithdrawn })
 		})
 		r.addSample(scenario.MetricReplicated, start, !isMissing)
 	}

@@ -41,22 +41,25 @@ type CopyQuery struct {
 	Content  Content
 	Keyspace keyspace.Version
 	Servers  []NodeID
+	// IncludesWithdrawn adds the copies that a withdrawal hides.
+	IncludesWithdrawn bool
 }
 
 // Copy is one record in the store of one server.
 type Copy struct {
-	Server   NodeID
-	Provider identity.PeerID
-	Expiry   time.Time
+	Server      NodeID
+	Provider    identity.PeerID
+	Expiry      time.Time
+	IsWithdrawn bool
 }
 
 // ReadCopies returns the copies in records, the store of server in the query's
-// keyspace, that are neither withdrawn nor expired at now. It blocks.
+// keyspace, that have not expired at now. It blocks.
 func (q CopyQuery) ReadCopies(server NodeID, records store.Records, now time.Time) (copies []Copy, err error) {
 	position := GetScheme(q.Keyspace).Locate(NewMultihash(q.Content))
 	err = records.Scan(record.NewPrefixRange(keyspace.NewPrefix(position, keyspace.BitCount)), now.UnixMilli(), func(r *record.Record) bool {
-		if !r.Lease.IsWithdrawal {
-			copies = append(copies, Copy{Server: server, Provider: r.Lease.Provider, Expiry: r.Lease.GetExpiryTime()})
+		if q.IncludesWithdrawn || !r.Lease.IsWithdrawal {
+			copies = append(copies, Copy{Server: server, Provider: r.Lease.Provider, Expiry: r.Lease.GetExpiryTime(), IsWithdrawn: r.Lease.IsWithdrawal})
 		}
 		return true
 	})
