@@ -8,6 +8,8 @@ State: open
 
 **Cause.** A withdrawal names serials and no position, so copies and repair move it only with an entry.
 
+Seed 4361942 at `f3b4aec9` has the same cause. Every server had refused 112 ids, so their withdrawal was stored without entries. The provider and 10 of the 12 servers then returned to earlier snapshots. Those 10 did not get the withdrawal back from the other two, and took the entries when the provider retried them 50 s later. Three lookups streamed one. The provider adopted the withdrawal within 2 s of the first list that shows a holder. Later commits give that seed another course.
+
 **What was tried.**
 
 | Option | Result |

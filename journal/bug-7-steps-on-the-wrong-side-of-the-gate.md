@@ -24,6 +24,8 @@ Seed 4304612 at `cea3c14` is case (c) too, reported as `v1_stopped_early`. A cli
 
 Seed 4321539 at `614dbcf` is case (c) as well. Three clients were cut off from 40.9 s, and downgraded at 42.4 to 42.8 s. The step to new-only followed at 54.4 s, before the heal.
 
+Seed 4362884 at `fc6a40cf` combines (a) and (c). A client was downgraded at 37.7 s, and the network's other old client was cut off at 40.1 s. The logged readings count both only at 41.3 and 42.0 s, and the history retains a count only after three, so it kept one old client. A third was downgraded beyond that split. The census had 3 new clients of 4, exactly the gate of 75%, where the truth was 4 of 7. The step came at 54.4 s, 2.5 s after the heal, and the step back 8.6 s later. No answer was wrong.
+
 **Tried for (a):** counting an old client from its first heartbeat, in the governor's simulation with 40 servers and heartbeats of 1 s. A client cut off 1.5 s after its start then prevented the step, and one cut off after 0.5 s still did not. But clients that ran one after another overlapped in the count. With 3 new clients and one old one that was replaced every 2 s, adoption read 60% instead of 75%, and the network stepped back above its gate of 70%. Also retaining the highest recent count of old clients counted them twice during server restarts, and `TestRollingUpgradeAndDowngradeStepInTime` missed its bound in 2 seeds. Neither was kept.
 
 **Tried for (d):** a forward dwell of at least 10 s plus five heartbeats. It failed 11 of the governor's tests, among them the bound on a step's delay, and changes nothing at the default of 24 h. No dwell closes the case: a client that has sent no heartbeat yet is (c), and can start at any time before the step.

@@ -43,9 +43,9 @@ Seeds 4,360,000 to 4,360,999 at `d77a1aa9`, with the first version of the quota,
 
 After that fix, seed 4361192 found [bug 444](bug-444-slow-repair-streams-withdrawn-records.md), which the checker does not excuse. On the release, 4360270 shows repair that is as slow on saturated machines.
 
-Of seeds 4362000 to 4362999, at `ba0e33aa`, two failed. 4362640 found [bug 453](bug-453-earlier-claim-only-in-v2.md). 4362884 steps below the gate, also at `6739bd8b`, after clients are downgraded during a split; it resembles [bug 7](bug-7-steps-on-the-wrong-side-of-the-gate.md), and was not traced.
+Of seeds 4362000 to 4362999, at `ba0e33aa`, two failed. 4362640 found [bug 453](bug-453-earlier-claim-only-in-v2.md). 4362884 steps below the gate, also at `6739bd8b`, after clients are downgraded during a split; it is [bug 7](bug-7-steps-on-the-wrong-side-of-the-gate.md).
 
-Seed 4361925 found [bug 445](bug-445-resent-claim-follows-the-withdrawal.md). In 4361942, a provider and 10 of 12 servers returned to snapshots from before a withdrawal of refused ids. The provider renewed them, and one replica streamed them; no result had them. That is the limit of a restored catalog, and the checker still reports it.
+Seed 4361925 found [bug 445](bug-445-resent-claim-follows-the-withdrawal.md). In 4361942, a provider and 10 of 12 servers returned to snapshots from before a withdrawal of refused ids. The provider renewed them, and one replica streamed them; no result had them. That is [bug 385](bug-385-withdrawal-without-entry-is-not-copied.md), and the checker still reports it.
 
 A seed takes about 4.5 s of CPU time, and 9 s when all cores are busy.
 
