@@ -26,6 +26,13 @@ func (t *Table) Get(fingerprint Fingerprint) Entry {
 	return newEntry(fingerprint, t.intents.get(fingerprint), t.deadlines.get(fingerprint))
 }
 
+// GetDeadline is the Deadline of Get, in half the time.
+func (t *Table) GetDeadline(fingerprint Fingerprint) int64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return convertSeconds(t.deadlines.get(fingerprint))
+}
+
 // GetAll replaces each of entries by the result of Get for its fingerprint, in less time.
 func (t *Table) GetAll(entries []Entry) {
 	for chunk := range slices.Chunk(entries, prefetchCount) {

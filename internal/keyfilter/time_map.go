@@ -14,7 +14,7 @@ const (
 	// sharingBlockCount keeps blocks four fifths full under random insertions.
 	sharingBlockCount = 4
 	// prefetchCount bounds the cursors of one prefetch, and a map below minPrefetchedMapSize needs none.
-	prefetchCount, minPrefetchedMapSize = 32, 2048
+	prefetchCount, minPrefetchedMapSize = sorted.MaxSeekCount, 2048
 )
 
 // timeMap maps fingerprints to times in seconds, of which 0 means none.
@@ -36,16 +36,16 @@ func (m *timeMap) prefetch(entries []Entry) {
 	if m.count < minPrefetchedMapSize || len(entries) < 2 {
 		return
 	}
+	if m.blocks.Seek(uint64(entries[0].Fingerprint)) == m.blocks.Seek(uint64(entries[1].Fingerprint)) {
+		return // they ascend densely, as in a copy
+	}
+	var keys [prefetchCount]uint64
 	var cursors [prefetchCount]blockCursor
 	for i := range entries {
-		if cursors[i] = m.blocks.Seek(uint64(entries[i].Fingerprint)); i == 1 && cursors[0] == cursors[1] {
-			return // they ascend densely, as in a copy
-		}
+		keys[i] = uint64(entries[i].Fingerprint)
 	}
+	m.blocks.SeekAll(keys[:len(entries)], cursors[:])
 	var sum byte
-	for _, cursor := range cursors[:len(entries)] {
-		sum += cursor.GetValue().length
-	}
 	for i, cursor := range cursors[:len(entries)] {
 		if b := cursor.GetValue(); b.length > 0 {
 			estimate := b.estimateIndex(entries[i].Fingerprint, getLast(cursor))

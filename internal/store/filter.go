@@ -16,6 +16,7 @@ type Filter interface {
 
 	// The reads are those of keyfilter.Table.
 	Get(fingerprint keyfilter.Fingerprint) keyfilter.Entry
+	GetDeadline(fingerprint keyfilter.Fingerprint) int64
 	Scan(first, last keyfilter.Fingerprint, cutoff int64, visit func(keyfilter.Entry) bool)
 	ComputePart(bounds keyfilter.Range, cutoff int64, salt uint64) keyfilter.Part
 	AppendSymbols(symbols *keyfilter.Symbols, bounds keyfilter.Range, cutoff int64, salt uint64)

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
@@ -56,6 +57,15 @@ var (
 	RepairWriter = identity.PeerID{len(identity.PeerID{}) - 1: 1}
 )
 
+// Write is a Put of Records, or a Filter.Merge of FilterEntries if it has none.
+type Write struct {
+	Writer        identity.PeerID
+	Records       []record.Record
+	FilterEntries []keyfilter.Entry
+	// Err is the result.
+	Err error
+}
+
 // State is one small value that is replaced atomically.
 type State interface {
 	// LoadState returns nil if nothing was saved.
@@ -89,6 +99,9 @@ type Records interface {
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
 	// PutPage is Put without its hashing.
 	PutPage(writer identity.PeerID, page *Page) (int, error)
+	// WriteAll performs writes in any order, and sets their errors. They share one update
+	// and its sync, as far as they add records of different providers, written by those.
+	WriteAll(writes []*Write)
 	// Scan visits the records in bounds in ascending order of ID.
 	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
 	// ScanUnleased is Scan without a read of the leases, which takes most of its time with many providers.

@@ -78,6 +78,14 @@ func (w *recordsWrapper) PutPage(writer identity.PeerID, page *store.Page) (newC
 	return newCount, err
 }
 
+func (w *recordsWrapper) WriteAll(writes []*store.Write) {
+	if err := w.injector.runWrite(func() error { w.Records.WriteAll(writes); return nil }); err != nil {
+		for _, write := range writes {
+			write.Err = err
+		}
+	}
+}
+
 func (w *recordsWrapper) Delete(keys keyspace.Set) error {
 	return w.injector.runWrite(func() error { return w.Records.Delete(keys) })
 }

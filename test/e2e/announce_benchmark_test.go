@@ -22,7 +22,11 @@ func BenchmarkAnnounce(b *testing.B) {
 	for _, stores := range []string{"empty", "full"} {
 		b.Run(stores, func(b *testing.B) {
 			for b.Loop() {
-				network := startAnnounceNetwork(b, stores == "full")
+				var content storetest.Server
+				if stores == "full" {
+					content = storetest.NewProductionServer(nil, 0)
+				}
+				network := startAnnounceNetwork(b, content)
 				status, err := network.GetStatus(b.Context())
 				storetest.RequireNoError(b, err)
 				clients := status.Peers.WithRole(roleClient)
@@ -41,7 +45,8 @@ func BenchmarkAnnounce(b *testing.B) {
 }
 
 // startAnnounceNetwork returns a network with production timers in prefer-new, which writes both keyspaces.
-func startAnnounceNetwork(b *testing.B, isFull bool) driver.Network {
+// content is as for fillServers, or zero for empty stores.
+func startAnnounceNetwork(b *testing.B, content storetest.Server) driver.Network {
 	network, err := workspace.NewNetwork()
 	storetest.RequireNoError(b, err)
 	runDevnet := func(subcommand string, arguments ...string) {
@@ -65,8 +70,8 @@ func startAnnounceNetwork(b *testing.B, isFull bool) driver.Network {
 	storetest.RequireNoError(b, err)
 	servers := getServers(b, network)
 	runDevnet("down")
-	if isFull {
-		fillServers(b, servers)
+	if content.EntryCount > 0 {
+		fillServers(b, servers, content)
 	}
 	runDevnet("up", "--ready-timeout=10m")
 	time.Sleep(filterPullDelay) // or the first stage would pay for the restart's pulls

@@ -41,7 +41,7 @@ func BenchmarkServerFootprint(b *testing.B) {
 		reportMemory(b, servers, "RssAnon", "empty-anonymous-MB")
 		reportMemory(b, servers, "VmRSS", "empty-RSS-MB")
 		runDevnet("down")
-		fillServers(b, servers)
+		fillServers(b, servers, storetest.NewProductionServer(nil, 0))
 		_, clients, _ := runDevnet("up")
 		cids := newCIDs(announceCount)
 		result, err := workspace.Binaries.Provide(b.Context(), clients[0], cids...)
@@ -98,15 +98,16 @@ func reportMemory(b *testing.B, servers devnet.Peers, field, unit string) {
 }
 
 // fillServers gives each stopped server a copy of one full store per keyspace,
-// with the state of its own.
-func fillServers(b *testing.B, servers devnet.Peers) {
+// with the state of its own. It ignores the Scheme and the Expiry of content.
+func fillServers(b *testing.B, servers devnet.Peers, content storetest.Server) {
 	schemes := []record.Scheme{v1.Scheme{}, v2.Scheme{}}
 	templates, errs := []string{b.TempDir(), b.TempDir()}, make([]error, len(schemes))
 	var group sync.WaitGroup
 	for i, scheme := range schemes {
 		group.Go(func() {
 			errs[i] = useRecords(templates[i], scheme, func(records *disk.Records) error {
-				server := storetest.NewProductionServer(scheme, time.Now().Add(47*time.Hour).UnixMilli())
+				server := content
+				server.Scheme, server.Expiry = scheme, time.Now().Add(47*time.Hour).UnixMilli()
 				if err := server.MergeEndedKeys(records); err != nil {
 					return err
 				}

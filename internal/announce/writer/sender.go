@@ -211,7 +211,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		timeout = min(timeout, s.router.Policy.GetDisclosureTimeout())
 	}
 	sendTime := s.router.Uptime()
-	s.router.Call(r.server, request, host.CallOptions{Timeout: timeout}, func(reply wire.Message, err error) {
+	s.router.Call(r.server, request, host.CallOptions{Timeout: timeout, RetransmissionDelay: wire.GetGroupDelay(request)}, func(reply wire.Message, err error) {
 		if stored, isStored := reply.(*wire.StoreReply); isStored && r.size > MaxUnthrottledSize {
 			s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
 		}

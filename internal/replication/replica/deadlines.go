@@ -25,7 +25,7 @@ func (rp *Replica) NewDeadlines() Deadlines {
 
 // Get returns the deadline of position, in Unix milliseconds.
 func (d Deadlines) Get(position keyspace.Position) int64 {
-	return max(d.minDeadline, d.filter.Get(keyfilter.NewFingerprint(position)).Deadline)
+	return max(d.minDeadline, d.filter.GetDeadline(keyfilter.NewFingerprint(position)))
 }
 
 // HasPassed reports whether the claims at position are dormant, even with a further deadline of received.
@@ -38,15 +38,19 @@ func (d Deadlines) IsShort(position keyspace.Position, expiry int64) bool {
 	return d.Get(position) < expiry+d.margin
 }
 
-// IsShortOrPassed is IsShort or HasPassed, with one search of the filter.
-func (d Deadlines) IsShortOrPassed(position keyspace.Position, expiry int64) bool {
-	return d.Get(position) < max(expiry+d.margin, d.now+1)
+// IsShortOrPassed is IsShort or HasPassed for a record that the store has taken, or refused because its Deadline has passed.
+func (d Deadlines) IsShortOrPassed(r *record.Record) bool {
+	minDeadline := max(r.Lease.Expiry+d.margin, d.now+1)
+	if r.Deadline >= minDeadline && r.Deadline > d.filter.GetFullUntil() { // so the filter has not left it out
+		return false
+	}
+	return d.Get(r.Position) < minDeadline
 }
 
 // FillDeadlines sets the Deadline of records that are sent to another server. It is safe for concurrent use.
 func (rp *Replica) FillDeadlines(records []record.Record) {
 	filter := rp.Records.GetFilter()
 	for i := range records {
-		records[i].Deadline = filter.Get(keyfilter.NewFingerprint(records[i].Position)).Deadline
+		records[i].Deadline = filter.GetDeadline(keyfilter.NewFingerprint(records[i].Position))
 	}
 }

@@ -18,6 +18,18 @@ func (f writeFailure) Unwrap() error { return f.error }
 // PutRecords is Records.Put for a request, whose error goes to NewStoreFailure. It blocks.
 func (rp *Replica) PutRecords(writer identity.PeerID, records []record.Record, leases []*record.Lease) error {
 	_, err := rp.Records.Put(writer, records, leases)
+	return classifyWriteError(err)
+}
+
+// WriteAll is Records.WriteAll for requests, whose errors go to NewStoreFailure. It blocks.
+func (rp *Replica) WriteAll(writes []*store.Write) {
+	rp.Records.WriteAll(writes)
+	for _, write := range writes {
+		write.Err = classifyWriteError(write.Err)
+	}
+}
+
+func classifyWriteError(err error) error {
 	if _, isWriterQuota := errors.AsType[*store.WriterQuotaError](err); err == nil || isWriterQuota {
 		return err
 	}
@@ -29,10 +41,7 @@ func (rp *Replica) MergeFilter(entries []keyfilter.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := rp.Records.GetFilter().Merge(entries); err != nil {
-		return writeFailure{err}
-	}
-	return nil
+	return classifyWriteError(rp.Records.GetFilter().Merge(entries))
 }
 
 // NewStoreFailure returns the reply for an error of the store. A failed read, or the quota of one

@@ -22,7 +22,7 @@ func selectTimelyRecords(records []record.Record, deadlines replica.Deadlines) [
 func listShortIndexes(records []record.Record, deadlines replica.Deadlines) (indexes []int) {
 	for index := range records {
 		r := &records[index]
-		if !r.Lease.IsWithdrawal && deadlines.IsShortOrPassed(r.Position, r.Lease.Expiry) {
+		if !r.Lease.IsWithdrawal && deadlines.IsShortOrPassed(r) {
 			indexes = append(indexes, index)
 		}
 	}

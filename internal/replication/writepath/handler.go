@@ -6,6 +6,7 @@ package writepath
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 )
 
@@ -22,9 +23,13 @@ type WriteHandler struct {
 	// anonymousLoad measures the anonymous intents that wait for the store.
 	anonymousLoad int
 	sampler       claimSampler
+	group         writeGroup
+	groupTimer    *host.Timer
 }
 
 // New returns the write handler of local.
 func New(local *replica.Replica, rebalancer Rebalancer) *WriteHandler {
-	return &WriteHandler{Replica: local, rebalancer: rebalancer}
+	h := &WriteHandler{Replica: local, rebalancer: rebalancer}
+	h.groupTimer = host.NewTimer(local.Router, h.startGroup)
+	return h
 }

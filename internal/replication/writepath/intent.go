@@ -25,23 +25,23 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 		send(wire.NewFailure(wire.FailureForbidden, "only a member server may confirm an intent"))
 		return
 	}
-	load, maxLoad, offload := &h.WriteLoad, maxWriteLoad, h.Router.Offload
+	load, maxLoad, write := &h.WriteLoad, maxWriteLoad, &pendingWrite{}
 	switch {
 	case request.IsAnonymous: // its address may be forged, so it must not keep other writes out
 		load, maxLoad = &h.anonymousLoad, maxAnonymousLoad
 	case isMember: // neither new records nor reads may hold up a refresh
 		load = &h.RenewalLoad
-	case len(request.Fingerprints) >= minBulkEntryCount:
-		offload = h.Budget.OffloadRequest
+	default:
+		write.isBulk = len(request.Fingerprints) >= minBulkEntryCount
 	}
-	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/wire.IntentKeysPerRecord, maxLoad, send); send == nil {
+	cost := requestLoad + len(request.Fingerprints)/wire.IntentKeysPerRecord
+	if send = replica.Admit(load, cost, maxLoad, send); send == nil {
 		return
 	}
 	snapshot, ownKeys, expiry := h.Member.NewSnapshot(), h.Member.GetKeys(), min(request.Expiry, h.Router.GetMaxDeadline())
 	isCountable, deadlines, reply := expiry == request.Expiry, h.NewDeadlines(), &wire.IntentReply{}
-	var err error
-	offload(func() {
-		entries := make([]keyfilter.Entry, 0, len(request.Fingerprints))
+	write.prepare = func() {
+		write.FilterEntries = make([]keyfilter.Entry, 0, len(request.Fingerprints))
 		for _, fingerprint := range request.Fingerprints {
 			// Keys with one fingerprint can have different replicas if two node ids share its length.
 			prefix, entry := fingerprint.GetPrefix(), keyfilter.Entry{Fingerprint: fingerprint, Expiry: expiry}
@@ -50,16 +50,18 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 				entry.Deadline = expiry
 			}
 			if isOwn, _ := ownKeys.Classify(prefix); isOwn {
-				entries = append(entries, entry)
+				write.FilterEntries = append(write.FilterEntries, entry)
 			}
 		}
-		err = h.MergeFilter(entries) // which leaves their part of the filter in the processor's caches
-		reply.HasDeadline = slices.ContainsFunc(entries, func(entry keyfilter.Entry) bool {
+	}
+	write.finish = func() { // the write has left their part of the filter in the processor's caches
+		reply.HasDeadline = slices.ContainsFunc(write.FilterEntries, func(entry keyfilter.Entry) bool {
 			return !deadlines.HasPassed(entry.Fingerprint.GetFirstPosition(), 0)
 		})
-	}, func() {
-		if err != nil {
-			send(h.NewStoreFailure(err))
+	}
+	write.done = func() {
+		if write.Err != nil {
+			send(h.NewStoreFailure(write.Err))
 			return
 		}
 		// A restart withholds filter coverage only from the saved view on.
@@ -74,5 +76,10 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 			}
 			send(reply)
 		})
-	})
+	}
+	if isMember {
+		h.runWrites(write)
+	} else {
+		h.joinGroup(write, request, cost, caller.Address)
+	}
 }

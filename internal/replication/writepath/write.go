@@ -3,6 +3,7 @@ package writepath
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -66,10 +67,13 @@ func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.
 // Store makes all records of a provider's request durable that have a future deadline, or none
 // of them. Of a member's request it keeps the valid ones, even if it refuses the others.
 func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
-	finishWrite := h.Reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
+	// The wait for a group is no backlog.
+	beginWrite := sync.OnceValue(func() (finish func(time.Duration)) {
+		return h.Reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
+	})
 	arrivalTime := h.Router.Uptime() - caller.QueueDelay
 	send := func(message wire.Message) {
-		finishWrite(h.Router.Uptime())
+		beginWrite()(h.Router.Uptime())
 		if stored, isStored := message.(*wire.StoreReply); isStored {
 			stored.HoldMilliseconds = uint32((h.Router.Uptime() - arrivalTime).Milliseconds())
 			if pressure := h.Reservations.GetPressure(h.Router.Uptime()); pressure != flow.PressureNone {
@@ -86,7 +90,7 @@ func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func
 	if send = replica.Admit(&h.WriteLoad, requestLoad+len(request.Batch.Entries)+len(request.Batch.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
-	write := func() { h.storeBatch(caller, request, isProvider, send) }
+	write := func() { h.storeBatch(caller, request, isProvider, func() { beginWrite() }, send) }
 	if isProvider && len(request.Batch.Entries) > 0 {
 		h.checkListing(send, write, func() { h.renewAndRefuse(caller.ID, request.Batch.Leases, send) })
 	} else {
@@ -94,7 +98,7 @@ func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func
 	}
 }
 
-func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isProvider bool, send func(wire.Message)) {
+func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isProvider bool, onStart func(), send func(wire.Message)) {
 	if isProvider {
 		h.NoteBulkWork(len(request.Batch.Entries))
 	}
@@ -109,22 +113,17 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	var records []record.Record
 	var shortIndexes []int
 	var withdrawals wire.Withdrawals
-	var err error
-	offload := h.Budget.OffloadRequest
-	if isProvider && len(request.Batch.Entries) < minBulkEntryCount {
-		offload = h.Router.Offload
+	var defect, err error
+	write := &pendingWrite{Write: store.Write{Writer: writer}, isBulk: !isProvider || len(request.Batch.Entries) >= minBulkEntryCount, start: onStart}
+	write.prepare = func() {
+		if records, defect = validate(request.Batch); !isProvider {
+			write.Records = records
+		} else if defect == nil {
+			write.Records = selectTimelyRecords(records, deadlines)
+		}
 	}
-	offload(func() {
-		var defect error
-		records, defect = validate(request.Batch)
-		accepted := records
-		if isProvider {
-			accepted = selectTimelyRecords(records, deadlines)
-		}
-		if len(accepted) > 0 && (defect == nil || !isProvider) {
-			err = h.PutRecords(writer, accepted, nil)
-		}
-		if err == nil && !isProvider {
+	write.finish = func() {
+		if err = write.Err; err == nil && !isProvider {
 			err = h.SettleConflicts(records, validator)
 		}
 		if err == nil && defect != nil {
@@ -137,7 +136,8 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
 			err = h.newKeyQuotaFailure(full, records)
 		}
-	}, func() {
+	}
+	write.done = func() {
 		if err != nil {
 			send(h.NewStoreFailure(err))
 			return
@@ -151,7 +151,12 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 			stored.Receipt = wire.Receipt{}
 		}
 		send(stored)
-	})
+	}
+	if isProvider {
+		h.joinGroup(write, request, requestLoad+len(request.Batch.Entries), caller.Address)
+	} else {
+		h.runWrites(write)
+	}
 }
 
 // newStoreReply answers a request whose records became durable after snapshot.

@@ -151,6 +151,9 @@ func (x *Index) add(additions []Addition) {
 	defer x.mutex.Unlock()
 	var groupNumber uint32
 	for i := range additions {
+		if i%sorted.MaxSeekCount == 0 {
+			x.prefetch(additions[i:min(i+sorted.MaxSeekCount, len(additions))])
+		}
 		added := &additions[i]
 		g := newGroup(added.Provider, added.Serial, added.Lease)
 		groupNumber = x.leases.acquire(&g, cmp.Or(uint32(added.LikelyGroup), groupNumber))
@@ -159,6 +162,15 @@ func (x *Index) add(additions []Addition) {
 	}
 	// A provider with many additions soon has the first one.
 	x.providers.unlistIfLarge(hashProvider(additions[0].Provider), x.entries.Len())
+}
+
+// prefetch takes up to sorted.MaxSeekCount additions.
+func (x *Index) prefetch(additions []Addition) {
+	offsets := make([]uint64, 0, sorted.MaxSeekCount)
+	for i := range additions {
+		offsets = append(offsets, additions[i].Offset)
+	}
+	x.entries.Prefetch(offsets)
 }
 
 func (x *Index) remove(keys []Key) {

@@ -116,7 +116,10 @@ func (x *Index) scanProvider(provider record.ProviderKey, first, last uint64) it
 	return func(yield func([]uint64, []entry) bool) {
 		previousKey := ^hash.newKey(0)
 		for keys := range listed.ScanChunks(listed.Seek(hash.newKey(first)), hash.newKey(last)) {
-			for _, key := range keys {
+			for i, key := range keys {
+				if i%sorted.MaxSeekCount == 0 {
+					x.prefetchListed(keys[i:min(i+sorted.MaxSeekCount, len(keys))])
+				}
 				if key == previousKey {
 					continue
 				}
@@ -129,4 +132,13 @@ func (x *Index) scanProvider(provider record.ProviderKey, first, last uint64) it
 			}
 		}
 	}
+}
+
+// prefetchListed takes up to sorted.MaxSeekCount of providerIndex.keys.
+func (x *Index) prefetchListed(keys []uint64) {
+	offsets := make([]uint64, 0, sorted.MaxSeekCount)
+	for _, key := range keys {
+		offsets = append(offsets, key<<32)
+	}
+	x.entries.Prefetch(offsets)
 }

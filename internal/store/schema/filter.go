@@ -102,12 +102,37 @@ func (f *filter) appendRows(batch *kv.Batch, entries keyfilter.Entries) {
 	}
 }
 
-// plan adds to an update those of entries that raise the filter. It returns what must run once that is durable, or nil.
-func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry) (onCommit func()) {
+// plan adds to an update those of entries that raise the filter. It returns what must run once that is durable, or nil. If
+// they areLikelyNew it adds all, unless the filter may be full: a merge is idempotent, and the search would cost more than the log.
+func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry, areLikelyNew bool) (onCommit func()) {
 	var fullUntil int64
+	raised := keyfilter.Entries(slices.Clone(entries))
 	deadlineCount, intentCount := f.GetCounts() // the updates in flight may exceed the limits
-	allStored := keyfilter.Entries(slices.Clone(entries))
-	raised := allStored[:0]
+	if areLikelyNew && intentCount+len(entries) <= f.maxIntentCount && deadlineCount+len(entries) <= f.maxDeadlineCount {
+		for i := range raised {
+			raised[i] = raised[i].Merge(raised[i])
+		}
+	} else {
+		raised, fullUntil = f.selectRaised(entries, raised, deadlineCount, intentCount)
+	}
+	if fullUntil > f.GetFullUntil() {
+		fullUntil = max(fullUntil, int64(getCounter(reader, filterFullTable.newKey())))
+		setCounter(batch, filterFullTable.newKey(), uint64(fullUntil))
+	} else if len(raised) == 0 {
+		return nil
+	}
+	raised.Sort()
+	f.appendRows(batch, raised)
+	return func() {
+		f.addLogged(raised)
+		f.RaiseFullUntil(fullUntil)
+	}
+}
+
+// selectRaised returns the merges of those entries that raise the filter and fit, and the latest expiry of
+// those that do not fit. It overwrites allStored, a copy of entries.
+func (f *filter) selectRaised(entries, allStored []keyfilter.Entry, deadlineCount, intentCount int) (raised keyfilter.Entries, fullUntil int64) {
+	raised = allStored[:0]
 	f.GetAll(allStored)
 	for i, entry := range entries {
 		stored := allStored[i]
@@ -126,36 +151,26 @@ func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Ent
 		}
 		raised = append(raised, merged)
 	}
-	if fullUntil > f.GetFullUntil() {
-		fullUntil = max(fullUntil, int64(getCounter(reader, filterFullTable.newKey())))
-		setCounter(batch, filterFullTable.newKey(), uint64(fullUntil))
-	} else if len(raised) == 0 {
-		return nil
-	}
-	raised.Sort()
-	f.appendRows(batch, raised)
-	return func() {
-		f.addLogged(raised)
-		f.RaiseFullUntil(fullUntil)
-	}
+	return raised, fullUntil
 }
 
-// planDeadlines is plan for the deadlines of records. If a quota has refused them, it adds no fingerprint.
-func (f *filter) planDeadlines(reader kv.Reader, batch *kv.Batch, records []record.Record, isRefused bool) (onCommit func()) {
-	var entries []keyfilter.Entry
+// appendDeadlines appends those of records. If a quota has refused them, it adds no new fingerprint.
+func (f *filter) appendDeadlines(entries []keyfilter.Entry, records []record.Record, isRefused bool) []keyfilter.Entry {
 	for i := range records {
 		fingerprint := keyfilter.NewFingerprint(records[i].Position)
-		if records[i].Deadline != 0 && (!isRefused || f.Get(fingerprint).Deadline != 0) {
+		if records[i].Deadline != 0 && (!isRefused || f.GetDeadline(fingerprint) != 0) {
 			entries = append(slices.Grow(entries, len(records)-i), keyfilter.Entry{Fingerprint: fingerprint, Deadline: records[i].Deadline})
 		}
 	}
-	return f.plan(reader, batch, entries)
+	return entries
 }
 
 // Merge implements store.Filter.
-func (f *filter) Merge(entries []keyfilter.Entry) error {
+func (f *filter) Merge(entries []keyfilter.Entry) error { return f.merge(entries, false) }
+
+func (f *filter) merge(entries []keyfilter.Entry, areLikelyNew bool) error {
 	return f.database.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *memoryChange {
-		return &memoryChange{onCommit: f.plan(reader, batch, entries)}
+		return &memoryChange{onCommit: f.plan(reader, batch, entries, areLikelyNew)}
 	})
 }
 

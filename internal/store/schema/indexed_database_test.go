@@ -62,7 +62,9 @@ func requireIndexOfRows(t *testing.T, records *Records) {
 				Expiry: described.Expiry, LeaseDigest: described.Digest, IsWithdrawn: described.IsWithdrawal,
 			})
 		}
-		if count, used := getCounter(reader, countTable.newKey()), getUsage(reader, account(store.RepairWriter[:])); int(count) != len(expected) || used.entryCount != len(expected) {
+		var used usage
+		getRow(reader, usageTable.newKey(store.RepairWriter[:len(account{})]), &used)
+		if count := getCounter(reader, countTable.newKey()); int(count) != len(expected) || used.entryCount != len(expected) {
 			t.Fatalf("the store counts %d entries and %d of their writer, expected %d", count, used.entryCount, len(expected))
 		}
 	}))

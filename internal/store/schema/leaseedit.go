@@ -90,14 +90,13 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*offeredLease) 
 // isStored reports whether an earlier Put has merged all serials of lease into the rows. It decodes
 // no row, so it misses a lease in a plain row.
 func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
-	if t.cache.isFree(provider, lease.Serials[0].First) {
+	if t.isFree(provider, lease.Serials[0].First) {
 		return false
 	}
 	for key, data := range scanLeaseRows(t.Reader, provider, lease.Serials[0].First) {
 		row, isIndexed := parseIndexedRow(t.Reader, key, data)
 		return isIndexed && row.hasAllOf(lease) || hasSharedLease(t.Reader, provider, lease.digest)
 	}
-	t.cache.freeSerials[provider] = lease.Serials[0].First
 	return false
 }
 
@@ -105,7 +104,7 @@ func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
 // to be merged with them. No other row lies between these segments, and no later
 // segment overlaps these rows.
 func (t *transaction) readOverlappedRows(provider providerKey, segments []segment) (rows []*leaseRow, count int) {
-	if t.cache.isFree(provider, segments[0].First) {
+	if t.isFree(provider, segments[0].First) {
 		return nil, len(segments)
 	}
 	neededCount := 0

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/index"
@@ -101,31 +102,74 @@ func countLeadingLeases(leases []store.DigestedLease) (count int) {
 }
 
 func (r *Records) putAtomically(writer identity.PeerID, page *store.Page) (int, error) {
-	offers, entries := newOfferedLeases(page.Leases), sortEntries(newPendingEntries(page))
-	defer r.rankings.logChanges(offers)
-	var quotaErr error
-	addedCount, err := r.update(func(t *transaction) {
-		var edits []leaseEdit
-		for _, group := range t.groupUnlocatedLeases(offers) {
-			edits = t.planLeaseEdits(edits, group)
+	put := newPendingPut(writer, page)
+	addedCount, err := r.commitPuts([]*pendingPut{put}, nil)
+	return addedCount, cmp.Or(err, put.quotaErr)
+}
+
+// pendingPut is one Put within an update.
+type pendingPut struct {
+	writer  identity.PeerID
+	page    *store.Page
+	offers  []offeredLease
+	entries []*pendingEntry
+	// quotaErr is set by the update.
+	quotaErr error
+}
+
+func newPendingPut(writer identity.PeerID, page *store.Page) *pendingPut {
+	return &pendingPut{writer: writer, page: page, offers: newOfferedLeases(page.Leases), entries: sortEntries(newPendingEntries(page))}
+}
+
+// commitPuts runs puts and merges filterEntries in one update. No put sees the rows of another, so they
+// must share no account, and be in ascending order of their providers.
+func (r *Records) commitPuts(puts []*pendingPut, filterEntries []keyfilter.Entry) (addedCount int, err error) {
+	defer func() {
+		for _, put := range puts {
+			r.rankings.logChanges(put.offers)
 		}
-		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
-		growth := t.measureLeaseGrowth(writer, edits)
-		if quotaErr = r.checkLeaseQuota(t, writer, growth, classifyWrite(writer, page.Leases, growth, len(entries), len(added))); quotaErr != nil {
-			for _, edit := range r.selectRepairableEdits(t, writer, edits) {
-				t.applyLeaseEdit(&edit)
+	}()
+	return r.update(func(t *transaction) {
+		entryCount := 0
+		for _, put := range puts {
+			entryCount += len(put.entries)
+		}
+		*t.batch, t.change.Additions = slices.Grow(*t.batch, entryCount+entryCount/64+2*len(puts)+16), make([]index.Addition, 0, entryCount)
+		for _, put := range puts {
+			if r.planPut(t, put) {
+				filterEntries = r.filter.appendDeadlines(filterEntries, put.page.Records, put.quotaErr != nil)
 			}
-			return
+			t.writeReferences()
 		}
-		for i := range edits {
-			t.applyLeaseEdit(&edits[i])
+		if len(puts) > 1 {
+			slices.SortFunc(t.change.Additions, func(a, b index.Addition) int { return cmp.Compare(a.Offset, b.Offset) })
 		}
-		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
-			t.writeEntries(writer, added, offers)
-		}
-		t.change.onCommit = r.filter.planDeadlines(t.Reader, t.batch, page.Records, quotaErr != nil)
+		t.change.onCommit = r.filter.plan(t.Reader, t.batch, filterEntries, 2*len(t.change.Additions) > entryCount)
 	})
-	return addedCount, cmp.Or(err, quotaErr)
+}
+
+// planPut adds put to t, as far as the quotas allow. It reports whether all its leases fit.
+func (r *Records) planPut(t *transaction, put *pendingPut) bool {
+	writer := put.writer
+	var edits []leaseEdit
+	for _, group := range t.groupUnlocatedLeases(put.offers) {
+		edits = t.planLeaseEdits(edits, group)
+	}
+	added, keyErr := t.selectNewEntries(r.quota, writer, put.entries)
+	growth := t.measureLeaseGrowth(writer, edits)
+	if put.quotaErr = r.checkLeaseQuota(t, writer, growth, classifyWrite(writer, put.page.Leases, growth, len(put.entries), len(added))); put.quotaErr != nil {
+		for _, edit := range r.selectRepairableEdits(t, writer, edits) {
+			t.applyLeaseEdit(&edit)
+		}
+		return false
+	}
+	for i := range edits {
+		t.applyLeaseEdit(&edits[i])
+	}
+	if put.quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); put.quotaErr == nil {
+		t.writeEntries(writer, added, put.offers)
+	}
+	return true
 }
 
 // selectNewEntries returns the entries that are not stored. It fails if they give
@@ -209,12 +253,11 @@ func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEnt
 		buffer = appended[len(appended):]
 		return slices.Clip(appended)
 	}
-	*t.batch, t.change.Additions = slices.Grow(*t.batch, len(entries)+len(entries)/64+16), make([]index.Addition, len(entries))
-	for i, entry := range entries {
+	for _, entry := range entries {
 		key, value := take(appendEntryKey(buffer, &entry.id)), newEntryValue(entry.record, &writer)
 		t.batch.Set(key, take(value.appendEncoding(buffer)))
-		added, offer := &t.change.Additions[i], &offers[entry.leaseIndex]
-		added.Key = entry.id.getIndexKey()
+		t.change.Additions = append(t.change.Additions, index.Addition{Key: entry.id.getIndexKey()})
+		added, offer := &t.change.Additions[len(t.change.Additions)-1], &offers[entry.leaseIndex]
 		if added.Fingerprint = entry.fingerprint; offer.described.Location == index.LocationOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
 			added.Lease, added.LikelyGroup = offer.described, offer.group
 		} else {

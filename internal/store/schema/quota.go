@@ -38,12 +38,12 @@ func getCountedEntries(entryCount, withdrawnCount, limit int) int {
 
 func (t *transaction) checkEntryQuota(quota store.Quota, writer identity.PeerID, addedCount int) error {
 	if err := checkLimit(addedCount, quota.MaxEntries, "entries (max_entries)", func() int {
-		return getCountedEntries(int(getCounter(t.Reader, countTable.newKey())), t.committed.CountEntries().Withdrawn, quota.MaxEntries)
+		return getCountedEntries(t.getTotalUsage().entryCount, t.committed.CountEntries().Withdrawn, quota.MaxEntries)
 	}); err != nil || writer == store.CopyWriter || writer == store.RepairWriter {
 		return err
 	}
 	return checkWriterLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer (max_entries_per_writer)", func() int {
-		return getCountedEntries(getUsage(t.Reader, account(writer[:])).entryCount, t.committed.CountWithdrawn(record.NewProviderKey(writer)), quota.MaxEntriesPerWriter)
+		return getCountedEntries(t.getUsage(account(writer[:])).entryCount, t.committed.CountWithdrawn(record.NewProviderKey(writer)), quota.MaxEntriesPerWriter)
 	})
 }
 
@@ -138,7 +138,7 @@ func classifyWrite(writer identity.PeerID, leases []store.DigestedLease, growth 
 // holders have accepted must stay repairable.
 func (r *Records) checkLeaseQuota(t *transaction, writer identity.PeerID, growth leaseGrowth, class writeClass) error {
 	limit := class.getLeaseLimit(r.quota.MaxLeaseBytes, t.committed.CountEntries())
-	if err := checkLimit(growth.size, limit, "bytes of leases (max_lease_bytes)", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
+	if err := checkLimit(growth.size, limit, "bytes of leases (max_lease_bytes)", func() int { return t.getTotalUsage().leaseSize }); err != nil {
 		r.refusedLeaseSize.Store(r.leaseSize.Load())
 		return err
 	}
@@ -146,7 +146,7 @@ func (r *Records) checkLeaseQuota(t *transaction, writer identity.PeerID, growth
 		return nil
 	}
 	// Counting a provider's entries takes a scan, which most writes do not need.
-	usedSize := getUsage(t.Reader, account(writer[:])).leaseSize
+	usedSize := t.getUsage(account(writer[:])).leaseSize
 	if limit = class.getLeaseLimit(r.quota.MaxLeaseBytesPerProvider, index.EntryCounts{}); limit > 0 && usedSize+growth.ownSize > limit {
 		limit = class.getLeaseLimit(r.quota.MaxLeaseBytesPerProvider, t.committed.CountProviderEntries(record.NewProviderKey(writer)))
 	}

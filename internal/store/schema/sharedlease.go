@@ -136,4 +136,5 @@ func (t *transaction) writeReferences() {
 		}
 		t.addUsage(account(change.provider[:]), usage{leaseSize: growth})
 	}
+	clear(t.references)
 }

@@ -29,17 +29,14 @@ func (u *usage) add(other usage) {
 	u.entryCount, u.leaseSize = u.entryCount+other.entryCount, u.leaseSize+other.leaseSize
 }
 
-func getUsage(reader kv.Reader, peer account) (stored usage) {
-	getRow(reader, usageTable.newKey(peer[:]), &stored)
-	return stored
-}
-
 // transaction is one update of the records. Its reads do not see its batch.
 type transaction struct {
 	*leaseReader
 	batch            *kv.Batch
 	usageDifferences map[account]usage
-	references       referenceChanges
+	// totalDifference is the sum of usageDifferences.
+	totalDifference usage
+	references      referenceChanges
 	// committed is the index of the durable updates. With pending it describes what the reads see.
 	committed *index.Index
 	pending   []pendingChange
@@ -51,26 +48,31 @@ type transaction struct {
 }
 
 func (t *transaction) addUsage(peer account, difference usage) {
+	t.totalDifference.add(difference)
 	difference.add(t.usageDifferences[peer])
 	t.usageDifferences[peer] = difference
 }
 
-// writeUsage returns the sum of the differences.
-func (t *transaction) writeUsage() (total usage) {
+// getTotalUsage returns that of the store with the batch so far.
+func (t *transaction) getTotalUsage() usage {
+	total := usage{int(getCounter(t.Reader, countTable.newKey())), int(getCounter(t.Reader, leaseSizeTable.newKey()))}
+	total.add(t.totalDifference)
+	return total
+}
+
+func (t *transaction) writeUsage() {
 	for _, peer := range slices.SortedFunc(maps.Keys(t.usageDifferences), func(a, b account) int { return bytes.Compare(a[:], b[:]) }) {
 		next := t.usageDifferences[peer]
 		if next == (usage{}) {
 			continue
 		}
-		total.add(next)
-		if next.add(getUsage(t.Reader, peer)); next == (usage{}) {
+		if next.add(t.getUsage(peer)); next == (usage{}) {
 			t.batch.Delete(usageTable.newKey(peer[:]))
 		} else {
 			t.batch.Set(usageTable.newKey(peer[:]), codec.Append(nil, &next))
 		}
 	}
-	addToCounter(t.Reader, t.batch, leaseSizeTable.newKey(), total.leaseSize)
-	return total
+	addToCounter(t.Reader, t.batch, leaseSizeTable.newKey(), t.totalDifference.leaseSize)
 }
 
 // update runs write as one update, and returns the difference in the number of entries.
@@ -94,11 +96,10 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 		t.Reader, t.batch = reader, batch
 		write(t)
 		t.writeReferences()
-		total := t.writeUsage()
-		if total.leaseSize != 0 {
-			r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey())) + int64(total.leaseSize))
+		if t.writeUsage(); t.totalDifference.leaseSize != 0 {
+			r.leaseSize.Store(int64(t.getTotalUsage().leaseSize))
 		}
-		return total.entryCount
+		return t.totalDifference.entryCount
 	})
 }
 

@@ -60,20 +60,29 @@ func (c Cursor[V]) Next() Cursor[V] {
 func (m *Map[V]) Len() int { return m.length }
 
 // Seek returns the cursor of the first element whose key is at least key.
-func (m *Map[V]) Seek(key uint64) Cursor[V] {
-	c := Cursor[V]{source: m}
-	if c.chunkIndex = searchKeys(m.lastKeys, key); !c.IsValid() {
+func (m *Map[V]) Seek(key uint64) Cursor[V] { return m.seekInChunk(searchKeys(m.lastKeys, key), key) }
+
+// estimateWindow returns two indexes in the chunk of key that likely enclose it. Most keys are
+// uniformly random, so interpolation finds a window of about two cache lines. A binary search reads five.
+func (m *Map[V]) estimateWindow(chunkIndex int, key uint64) (below, above int) {
+	length, lower, upper := len(m.chunks[chunkIndex].keys), uint64(0), m.lastKeys[chunkIndex]
+	if chunkIndex > 0 {
+		lower = m.lastKeys[chunkIndex-1]
+	}
+	estimate := int(float64(key-lower) / float64(max(upper-lower, 1)) * float64(length))
+	return max(estimate-windowRadius, 0), min(estimate+windowRadius, length-1)
+}
+
+// seekInChunk takes the first chunk whose last key is at least key, or the number of chunks.
+func (m *Map[V]) seekInChunk(chunkIndex int, key uint64) Cursor[V] {
+	c := Cursor[V]{source: m, chunkIndex: chunkIndex}
+	if !c.IsValid() {
 		return c
 	}
-	keys, lower, upper := m.chunks[c.chunkIndex].keys, uint64(0), m.lastKeys[c.chunkIndex]
-	if c.chunkIndex > 0 {
-		lower = m.lastKeys[c.chunkIndex-1]
-	}
-	// Most keys are uniformly random, so interpolation finds a window of about two cache lines. A binary search reads five.
+	keys := m.chunks[chunkIndex].keys
 	first, end := 0, len(keys)
-	if end > 2*windowRadius && lower < upper {
-		estimate := int(float64(key-lower) / float64(upper-lower) * float64(end))
-		below, above := max(estimate-windowRadius, 0), min(estimate+windowRadius, end-1)
+	if end > 2*windowRadius {
+		below, above := m.estimateWindow(chunkIndex, key)
 		switch belowKey, aboveKey := keys[below], keys[above]; {
 		case belowKey >= key:
 			end = below

@@ -101,3 +101,23 @@ func BenchmarkInsert(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*length), "ns/element")
 }
+
+func TestSeekAllEqualsSeek(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var m Map[uint32]
+	var cursors [MaxSeekCount]Cursor[uint32]
+	for step := range 5000 {
+		keys := []uint64{0, math.MaxUint64}
+		for range step % (MaxSeekCount - 1) {
+			keys = append(keys, random.Uint64N(4000))
+		}
+		m.SeekAll(keys, cursors[:])
+		for i, key := range keys {
+			if cursors[i] != m.Seek(key) {
+				t.Fatalf("the cursor of key %d among %d is %+v, expected %+v", key, m.Len(), cursors[i], m.Seek(key))
+			}
+		}
+		key := random.Uint64N(3000)
+		m.Insert(m.Seek(key), key, 0)
+	}
+}

@@ -67,6 +67,13 @@ func (r *unindexedRecords) Put(writer identity.PeerID, records []record.Record, 
 	return r.Records.Put(writer, records, leases)
 }
 
+func (r *unindexedRecords) WriteAll(writes []*store.Write) {
+	if slices.ContainsFunc(writes, func(write *store.Write) bool { return len(write.Records) > 0 }) {
+		r.countBlockingCall()
+	}
+	r.Records.WriteAll(writes)
+}
+
 func (r *unindexedRecords) ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff int64, visit func(*store.FingerprintBatch)) error {
 	r.countBlockingCall()
 	return r.Records.ScanFingerprints(keys, first, last, cutoff, visit)
