@@ -63,18 +63,20 @@ func (b *budget) recordAnswer(now time.Duration) {
 	b.count++
 }
 
-// tryAttempt pays for an attempt. After maxUnansweredCount, it refuses one within periodCount periods of the last.
-func (b *budget) tryAttempt(isQuery bool, now time.Duration, periodCount int) bool {
+// canAttempt reports whether the balance covers an attempt. After maxUnansweredCount, it refuses one within periodCount periods of the last.
+func (b *budget) canAttempt(isQuery bool, now time.Duration, periodCount int) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	streaks := b.listStreaks(isQuery)
-	if s := streaks[0]; s.unansweredCount >= maxUnansweredCount && now-s.attemptTime < time.Duration(periodCount)*b.period || !b.TrySpend(attemptCost, now) {
-		return false
-	}
-	for _, s := range streaks {
+	s := b.listStreaks(isQuery)[0]
+	return (s.unansweredCount < maxUnansweredCount || now-s.attemptTime >= time.Duration(periodCount)*b.period) && b.CanSpend(attemptCost, now)
+}
+
+// recordAttempt pays for an attempt that canAttempt has allowed.
+func (b *budget) recordAttempt(isQuery bool, now time.Duration) {
+	b.Spend(attemptCost)
+	for _, s := range b.listStreaks(isQuery) {
 		s.unansweredCount, s.attemptTime = s.unansweredCount+1, now
 	}
-	return true
 }
 
 // listStreaks returns those that count an attempt. The first also limits it.

@@ -135,10 +135,24 @@ func (c *call) getReplyDelay(relay identity.Endpoint) time.Duration {
 	return c.getPathDelay(c.to, relay) + min(c.getRemaining(), c.network.RenewInterval)/handlingDivisor
 }
 
+// usesMargin reports whether the call is a prompt query that has started on the direct path.
+func (c *call) usesMargin() bool {
+	return c.isQuery() && c.isPrompt() && c.paths[0] == direct && !c.isCoordinator(c.to.ID)
+}
+
+// getMargin returns what the latest path adds to getReplyDelay. A known broken link makes another likely.
+func (c *call) getMargin() time.Duration {
+	if len(c.paths) > 1 || !c.usesMargin() || c.Uptime() < c.brokenLinkEnd {
+		return 0
+	}
+	return min(c.queryMargin.Get(), c.network.RequestTimeout/stallDivisor)
+}
+
 // send adds a path, and waits for as long as its reply should take.
 func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool) {
 	c.paths = append(c.paths, relay)
-	if c.scheduleCheck(c.getReplyDelay(relay)); relay != direct {
+	replyDelay := c.getReplyDelay(relay)
+	if c.scheduleCheck(replyDelay + c.getMargin()); relay != direct {
 		c.sendSealed(relay, timeout, isPaid, maxSealRepeatCount)
 		return
 	}
@@ -148,7 +162,9 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 			return
 		}
 		if isAnswer(err) {
-			c.recordReply(c.to, direct)
+			if c.recordReply(c.to, direct); c.usesMargin() {
+				c.queryMargin.AddReply(c.getQueryAge()-replyDelay, c.Uptime())
+			}
 			c.getBudget(c.to).recordOvertaken(c.isQuery(), c.newRelayCount)
 		}
 		c.finish(reply, err)
@@ -191,6 +207,7 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 		default:
 			if c.recordReply(c.to, relay); isPaid {
 				c.getBudget(c.to).recordSuccess()
+				c.queryMargin.AddLoss()
 			}
 			c.finish(reply, err)
 		}
@@ -254,7 +271,7 @@ func (c *call) isQuery() bool {
 	return isQuery
 }
 
-// getRepeatPeriodCount returns the periodCount of budget.tryAttempt, which is 0 for a
+// getRepeatPeriodCount returns the periodCount of budget.canAttempt, which is 0 for a
 // target's first attempt in that time.
 func (c *call) getRepeatPeriodCount() int {
 	switch r, hasRoute := c.routes.Peek(c.to); {
@@ -284,15 +301,14 @@ func (c *call) tryNewPath() {
 		c.scheduleCheck(c.getPostponement(query))
 		return
 	}
-	switch relay, isFound := c.selectRelay(c.to, c.paths); {
-	case !isFound:
-	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.isQuery(), c.Uptime(), c.getRepeatPeriodCount()):
+	if c.isCongested() || !c.getBudget(c.to).canAttempt(c.isQuery(), c.Uptime(), c.getRepeatPeriodCount()) { // other attempts may succeed meanwhile
+		c.scheduleCheck(max(c.getSilenceDelay(c.to), c.network.RequestTimeout/16))
+	} else if relay, isFound := c.selectRelay(c.to, c.paths); isFound {
+		c.getBudget(c.to).recordAttempt(c.isQuery(), c.Uptime())
 		r = c.getRoute(c.to) // marks the target as a poor relay until it answers
 		r.recordAttempt(relay.Endpoint.ID)
 		r.attemptTime, c.newRelayCount = c.Uptime(), c.newRelayCount+1
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)
-	default: // other attempts may succeed meanwhile
-		c.scheduleCheck(max(c.getSilenceDelay(c.to), c.network.RequestTimeout/16))
 	}
 }
 

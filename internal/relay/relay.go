@@ -70,6 +70,8 @@ type Host struct {
 	load, controlLoad     load
 	// searchBudget pays for the Pings that their targets have answered directly, and so were merely slow.
 	searchBudget flow.Budget
+	// queryMargin delays the first relay of a query while direct replies are merely late.
+	queryMargin flow.Margin
 	// brokenLinkEnd is until when this peer is known to have a broken link.
 	brokenLinkEnd time.Duration
 }

@@ -81,3 +81,23 @@ func TestCallStopsAfterTwoRelaysThatDoNotReachItsTarget(t *testing.T) {
 		t.Errorf("the call had error %v after %d relays, expected a timeout after %d", err, n.relayCount, maxRefusalCount)
 	}
 }
+
+func TestQueriesToSlowServersTryFewRelays(t *testing.T) {
+	const queryCount, maxRelayedCount = 600, 25
+	n := newTestNetwork(t, 20)
+	for index := range queryCount {
+		server := n.servers[index%len(n.servers)]
+		server.delay = time.Duration(index%7) * 40 * time.Millisecond
+		n.client.Call(server.Endpoint, newQuery(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
+		n.Run(50 * time.Millisecond)
+	}
+	if n.Run(3 * time.Second); n.relayCount > maxRelayedCount {
+		t.Errorf("%d slow queries caused %d requests to relays, expected at most %d", queryCount, n.relayCount, maxRelayedCount)
+	}
+	target := n.servers[0]
+	target.delay = 0
+	n.cut(n.client, target)
+	if elapsed := n.mustCall(target, newQuery()); elapsed > time.Second {
+		t.Errorf("a query over a broken link then took %v, expected at most 1s", elapsed)
+	}
+}

@@ -116,9 +116,13 @@ func (call *outboundCall) recordResponse(header *packetHeader, body *responseBod
 	if call.options.Authenticated || body.kind != kindFragment {
 		sample -= time.Duration(body.delay) * tick
 	}
-	call.lateness.addSample(sample, session.rtt.getTimeout(&call.options, 0))
+	if isReply := body.kind == kindFragment && call.reply.count == 0 || body.kind == kindDownload && !call.isDownloading; isReply {
+		timing := ReplyTiming{Delay: now.Sub(call.startTime), IsLossless: body.timestamp == 0 || call.wasPending, IsRetransmitted: call.timeoutCount > 0}
+		call.timeouts.addReply(&session.rtt, &call.options, timing, workqueue.ReadClock())
+	}
+	call.timeouts.lateness.addSample(sample, session.rtt.getTimeout(&call.options, 0))
 	session.rtt.addSample(sample)
-	call.hasResponse = true
+	call.hasResponse, call.wasPending = true, call.wasPending || body.kind == kindPending
 	if header.packetType == longResponseType {
 		session.setToken(header.token)
 	}

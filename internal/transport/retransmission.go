@@ -6,7 +6,7 @@ import "time"
 // models the packets, as the simulator does. Server identifies a session. The zero
 // value is ready.
 type RetransmissionModel[Server comparable] struct {
-	lateness latenessEstimator
+	timeouts timeoutPolicy
 	budget   retransmitBudget
 	sessions map[Server]rttEstimator
 }
@@ -14,7 +14,7 @@ type RetransmissionModel[Server comparable] struct {
 // GetTimeout returns the retransmission timeout after timeoutCount consecutive timeouts.
 func (m *RetransmissionModel[Server]) GetTimeout(server Server, options *CallOptions, timeoutCount int) time.Duration {
 	rtt := m.sessions[server]
-	return m.lateness.extendTimeout(rtt.getTimeout(options, timeoutCount))
+	return m.timeouts.getTimeout(&rtt, options, timeoutCount)
 }
 
 // GetPostponement returns how much longer a call that has timed out after silence must
@@ -28,10 +28,16 @@ func (m *RetransmissionModel[Server]) RecordResponse(options *CallOptions, wasNe
 	m.budget.recordResponse(wasNeedless && options.expectsPromptReply(), now)
 }
 
+// AddReply records the start of a reply, before AddSample.
+func (m *RetransmissionModel[Server]) AddReply(server Server, options *CallOptions, timing ReplyTiming, now time.Duration) {
+	rtt := m.sessions[server]
+	m.timeouts.addReply(&rtt, options, timing, now)
+}
+
 // AddSample records the round trip of a response.
 func (m *RetransmissionModel[Server]) AddSample(server Server, options *CallOptions, sample time.Duration) {
 	rtt := m.sessions[server]
-	m.lateness.addSample(sample, rtt.getTimeout(options, 0))
+	m.timeouts.lateness.addSample(sample, rtt.getTimeout(options, 0))
 	rtt.addSample(sample)
 	if m.sessions == nil {
 		m.sessions = map[Server]rttEstimator{}

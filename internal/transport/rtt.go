@@ -81,3 +81,45 @@ func (e *latenessEstimator) addSample(sample, timeout time.Duration) {
 func (e *latenessEstimator) extendTimeout(timeout time.Duration) time.Duration {
 	return min(timeout+2*e.mean, maxRetransmitTimeout)
 }
+
+// timeoutPolicy has what the calls of a client add to the timeouts of their sessions. The zero value is ready.
+type timeoutPolicy struct {
+	lateness latenessEstimator
+	// margins is by CallOptions.Kind. A mean covers neither a long tail of delays nor a slow handler.
+	margins []flow.Margin
+}
+
+func (p *timeoutPolicy) getMargin(options *CallOptions) *flow.Margin {
+	if missingCount := int(options.Kind) + 1 - len(p.margins); missingCount > 0 {
+		p.margins = append(p.margins, make([]flow.Margin, missingCount)...)
+	}
+	return &p.margins[options.Kind]
+}
+
+// getTimeout returns the retransmission timeout after timeoutCount consecutive timeouts.
+func (p *timeoutPolicy) getTimeout(rtt *rttEstimator, options *CallOptions, timeoutCount int) time.Duration {
+	timeout := rtt.getTimeout(options, timeoutCount)
+	if options.IsUrgent || options.Demand.IsCritical() {
+		return p.lateness.extendTimeout(timeout)
+	}
+	return max(p.lateness.extendTimeout(timeout), min(timeout+p.getMargin(options).Get(), maxRetransmitTimeout))
+}
+
+// ReplyTiming describes the start of a call's reply.
+type ReplyTiming struct {
+	// Delay is the time since the first flight.
+	Delay time.Duration
+	// IsLossless means that the reply answers that flight, or that a poll has met the running handler.
+	IsLossless bool
+	// IsRetransmitted means that the call has had a timeout.
+	IsRetransmitted bool
+}
+
+// addReply must precede the reply's sample of rtt.
+func (p *timeoutPolicy) addReply(rtt *rttEstimator, options *CallOptions, timing ReplyTiming, now time.Duration) {
+	if timing.IsLossless {
+		p.getMargin(options).AddReply(timing.Delay-rtt.getTimeout(options, 0), now)
+	} else if timing.IsRetransmitted {
+		p.getMargin(options).AddLoss()
+	}
+}

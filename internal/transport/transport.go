@@ -92,7 +92,9 @@ type CallOptions struct {
 	// ExpectedReplySize sizes the padding of a first flight without a token, so that a
 	// reply of up to this many bytes needs no second round trip.
 	ExpectedReplySize int
-	// IsUrgent exempts the call from the budget for retransmissions.
+	// Kind groups the calls whose replies take about equally long. They share a flow.Margin.
+	Kind uint8
+	// IsUrgent exempts the call from that margin, and from the budget for retransmissions.
 	IsUrgent bool
 	// IsForwarded means that the handler waits for a third peer, so a late reply is no sign of overload.
 	IsForwarded bool

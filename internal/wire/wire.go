@@ -94,6 +94,9 @@ var typeNumbers = func() map[reflect.Type]int {
 	return numbers
 }()
 
+// GetTypeNumber returns the number that follows the format version in the encoding of message.
+func GetTypeNumber(message Message) int { return typeNumbers[reflect.TypeOf(message)] }
+
 // Encode returns the format version, the type number and the fields of message.
 func Encode(message Message) []byte { return codec.Encode(&envelope{message}) }
 

@@ -77,7 +77,7 @@ func (h *linkedHost) selectSession(to sessionKey) *session {
 }
 
 func (c *call) restart() {
-	c.message = c.buildMessage()
+	c.message, c.startTime = c.buildMessage(), 0
 	c.hasResponse, c.timeoutCount, c.retryCount, c.uploadedCount, c.download = false, 0, 0, 0, reassembly{}
 	c.transmit(progress{}, true)
 }
