@@ -1,17 +1,16 @@
 package transport
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/binary"
 	"errors"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -44,14 +43,7 @@ func (k *sessionKey) getAEAD() cipher.AEAD {
 	if expanded := k.expanded.Load(); expanded != nil {
 		return *expanded
 	}
-	block, err := aes.NewCipher(k.secret[:])
-	if err != nil {
-		panic(err) // the key size is valid
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // block is AES
-	}
+	aead := newAEAD(k.secret[:])
 	if k.expanded.Store(new(aead)); k.expansionCount.Add(1) < hotSessionExpansionCount {
 		if evicted := recentKeys[recentKeyCount.Add(1)%uint32(len(recentKeys))].Swap(k); evicted != nil {
 			evicted.expanded.Store(nil)
@@ -67,22 +59,23 @@ type sessionContext struct {
 	ephemeral x25519.Key
 }
 
-func (s *sessionContext) newPreimage(domain string) []byte {
-	return s.newVersionPreimage(domain, formatVersion)
+// maxPreimageSize is the capacity with which appendPreimage does not allocate.
+const maxPreimageSize = 128
+
+func (s *sessionContext) appendPreimage(buffer []byte, domain string, version byte) []byte {
+	buffer = binary.AppendUvarint(s.network.AppendDomain(buffer, domain), uint64(version))
+	return append(append(buffer, s.server[:]...), s.ephemeral[:]...)
 }
 
-func (s *sessionContext) newVersionPreimage(domain string, version byte) []byte {
-	return s.network.NewPreimage(domain, codec.Func(func(c *codec.Codec) {
-		c.FormatVersion("transport", uint64(version))
-		s.server.Code(c)
-		c.Fixed(s.ephemeral[:])
-	}))
+// appendPrologue appends that of every Noise pattern.
+func appendPrologue(buffer []byte, network identity.NetworkID, server identity.PeerID) []byte {
+	return (&sessionContext{network: network, server: server}).appendPreimage(buffer, "transport/handshake", formatVersion)
 }
 
 func (s *sessionContext) computeID() sessionID { return s.computeVersionID(formatVersion) }
 
 func (s *sessionContext) computeVersionID(version byte) sessionID {
-	digest := sha256.Sum256(s.newVersionPreimage("transport/id", version))
+	digest := sha256.Sum256(s.appendPreimage(make([]byte, 0, maxPreimageSize), "transport/id", version))
 	return sessionID(digest[:])
 }
 
@@ -117,5 +110,5 @@ type sessionSecrets struct {
 // newProofPreimage returns what a caller signs. The handshake hash covers the server's
 // id and both ephemeral keys, so the proof is valid in no other session.
 func (s *sessionSecrets) newProofPreimage(network identity.NetworkID) []byte {
-	return (&sessionContext{network: network, ephemeral: s.binding}).newPreimage("transport/proof")
+	return (&sessionContext{network: network, ephemeral: s.binding}).appendPreimage(make([]byte, 0, maxPreimageSize), "transport/proof", formatVersion)
 }

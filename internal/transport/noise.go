@@ -71,14 +71,17 @@ func (x25519Function) DHLen() int { return x25519.Size }
 func (x25519Function) DHName() string { return "25519" }
 
 func newNoiseConfig(network identity.NetworkID, server identity.PeerID, random io.Reader) noise.Config {
-	prologue := (&sessionContext{network: network, server: server}).newPreimage("transport/handshake")
+	prologue := appendPrologue(make([]byte, 0, maxPreimageSize), network, server)
 	return noise.Config{CipherSuite: cipherSuite, Pattern: noise.HandshakeNK, Prologue: prologue, Random: random}
 }
 
 // setNoiseResult takes the handshake hash and the two keys of a finished handshake.
 func (s *sessionSecrets) setNoiseResult(state *noise.HandshakeState, first, second *noise.CipherState) {
-	packetKey, transferKey := first.UnsafeKey(), second.UnsafeKey()
-	s.binding = [32]byte(state.ChannelBinding())
+	s.setKeys([32]byte(state.ChannelBinding()), first.UnsafeKey(), second.UnsafeKey())
+}
+
+func (s *sessionSecrets) setKeys(binding, packetKey, transferKey [32]byte) {
+	s.binding = binding
 	copy(s.key.secret[:], packetKey[:])
 	copy(s.transferKey[:], transferKey[:])
 }

@@ -48,8 +48,8 @@ func TestDocumentedPrekeyVectors(t *testing.T) {
 // The responder is the library's own cipher suite, without x25519Function.
 func TestDocumentedPrekeyRequestIsStandardNoise(t *testing.T) {
 	inputs, vectors := vectortest.Read(t, documentPath), vectortest.Read(t, prekeyDocumentPath)
-	config := newPrekeyConfig(identity.NetworkID(inputs["network"]), identity.PeerID(inputs["server-id"]), nil)
-	config.CipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+	config := newNoiseConfig(identity.NetworkID(inputs["network"]), identity.PeerID(inputs["server-id"]), nil)
+	config.Pattern, config.CipherSuite = noise.HandshakeN, noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 	config.StaticKeypair, _ = noise.DH25519.GenerateKeypair(bytes.NewReader(vectors["private-key"])) // the reader has enough bytes
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {

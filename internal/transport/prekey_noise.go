@@ -69,51 +69,37 @@ func newEphemeralKey(random io.Reader) *ephemeralKey {
 	return &ephemeralKey{pair: pair}
 }
 
-func newPrekeyConfig(network identity.NetworkID, server identity.PeerID, random io.Reader) noise.Config {
-	config := newNoiseConfig(network, server, random)
-	config.Pattern = noise.HandshakeN
-	return config
-}
-
 // writePrekeyMessage sets the keys of secrets. The server must have signed prekey. It does
 // one X25519 operation.
 func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, server identity.PeerID, prekey *identity.Prekey, ephemeral *ephemeralKey) (*prekeyFields, error) {
-	config := newPrekeyConfig(network, server, ephemeral)
-	config.Initiator, config.PeerStatic = true, prekey.PublicKey[:]
-	state, err := noise.NewHandshakeState(config)
-	if err != nil {
-		return nil, err
+	var agreement x25519.Key
+	if !x25519.Shared(&agreement, (*x25519.Key)(ephemeral.pair.Private), (*x25519.Key)(&prekey.PublicKey)) {
+		return nil, errLowOrderPoint
 	}
-	message, first, second, err := state.WriteMessage(make([]byte, 0, x25519.Size+tagSize), nil)
-	if err != nil {
-		return nil, err
-	}
-	if !ephemeral.reserveSessionKey(first.UnsafeKey()) { // the tag of message would repeat a key and nonce too
+	result := derivePrekeyResult(network, server, (*x25519.Key)(&prekey.PublicKey), (*x25519.Key)(ephemeral.pair.Public), &agreement)
+	if !ephemeral.reserveSessionKey(result.firstKey) { // the tag would repeat a key and nonce too
 		return nil, errRepeatedAgreement
 	}
-	secrets.setNoiseResult(state, first, second)
+	secrets.setKeys(result.binding, result.firstKey, result.secondKey)
 	fields := &prekeyFields{}
-	copy(fields[copy(fields[:], prekey.PublicKey[:len(prekeyID{})]):], message[x25519.Size:])
+	copy(fields[copy(fields[:], prekey.PublicKey[:len(prekeyID{})]):], result.tag[:])
 	return fields, nil
 }
 
 // readPrekeyMessage returns a new session, or nil if header was not made for pair. It
 // does one X25519 operation.
 func (s *server) readPrekeyMessage(header *packetHeader, pair *identity.PrekeyPair, random io.Reader) *inboundSession {
-	config := newPrekeyConfig(s.network, s.id, nil)
-	config.StaticKeypair = noise.DHKey{Private: pair.PrivateKey[:], Public: pair.PublicKey[:]}
-	state, err := noise.NewHandshakeState(config)
-	if err != nil {
+	var agreement x25519.Key
+	if !x25519.Shared(&agreement, (*x25519.Key)(&pair.PrivateKey), (*x25519.Key)(&header.ephemeral)) {
 		return nil
 	}
-	message := append(append(make([]byte, 0, x25519.Size+tagSize), header.ephemeral[:]...), header.prekey[len(prekeyID{}):]...)
-	_, first, second, err := state.ReadMessage(nil, message)
-	if err != nil {
+	result := derivePrekeyResult(s.network, s.id, (*x25519.Key)(&pair.PublicKey), (*x25519.Key)(&header.ephemeral), &agreement)
+	if subtle.ConstantTimeCompare(result.tag[:], header.prekey[len(prekeyID{}):]) != 1 {
 		return nil
 	}
 	session := &inboundSession{}
 	session.id = sessionID(header.call[:])
-	session.setNoiseResult(state, first, second)
+	session.setKeys(result.binding, result.firstKey, result.secondKey)
 	_, _ = io.ReadFull(random, session.tokenSecret[:]) // never fails
 	return session
 }
