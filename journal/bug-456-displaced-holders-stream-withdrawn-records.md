@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A server omits the claims of retained keys from its pages, unless it is their replica again or has no lease. It had already given up their coverage, so no proof depends on them.
 
-**Tests.** `TestDisplacedHolderServesNoWithdrawnRecord` fails without the fix, and the seed has no violation with it. `TestDisplacedHolderServesItsRecordsOnceItMayBeAmongTheClosest` has the two exceptions.
+A holder that still awaits its handoff is a source, and must serve its records. That lasts for as long as one successor does not catch up. So a reader also ignores the claims of a leased server that is no replica, unless it has asked it as a source, or no replica has answered with authority by its third retry. The server's rule remains for such slow lookups, and for readers of `6739bd8b`.
+
+**Tests.** `TestDisplacedHolderServesNoWithdrawnRecord` fails without the fix, and the seed has no violation with it. `TestDisplacedHolderServesItsRecordsOnceItMayBeAmongTheClosest` has the two exceptions. `TestLookupStreamsNoWithdrawnRecordOfAHolderThatAwaitsItsHandoff` streams 2 of 36 stale copies without the reader's rule.
 
 **Cost**, by reading: a reader whose walk or stale view meets such a holder first gets its provider one round trip later.

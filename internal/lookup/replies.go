@@ -82,6 +82,15 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *routing.Query,
 	s.advance()
 }
 
+// isUnneededOutsider reports whether reply is from a leased server that is no replica of the key, and so gets
+// none of its withdrawals. Its claims are needed only as a source's, or once the replicas have failed.
+func (s *directSearch) isUnneededOutsider(state *server, reply *routing.Reply) bool {
+	isReplica := reply.Authoritative.Contains(s.position) || reply.Standing != nil && reply.Standing.Conditional.Contains(s.position) ||
+		slices.Contains(s.replicas, state) && reply.Context.ViewEpoch <= s.view.Epoch
+	hasLostReplicas := s.lookup.attempt >= walkAttempt && !s.hasAuthority || s.hasWidened
+	return reply.IsLeased && !isReplica && state.sourceRound.viewEpoch == 0 && !hasLostReplicas
+}
+
 func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, previous *continuation, traced *TracedRequest) {
 	state, l := s.getServer(from), s.lookup
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
@@ -89,6 +98,13 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	}
 	l.freshness.RecordReply(s.scheme.Version())
 	page, isMissing := s.findPage(reply)
+	if page != nil && len(page.Claims) > 0 && s.isUnneededOutsider(state, reply) {
+		s.tracker.AddUnusableRead(&state.Server)
+		if state.received = nil; traced != nil {
+			traced.Reason = "the server is not a replica of the key, so its claims may have been withdrawn"
+		}
+		return
+	}
 	previousCount := len(l.collector.records)
 	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
 	if previousCount == 0 && len(l.collector.records) > 0 && s.isFallback() {

@@ -1,11 +1,14 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -51,5 +54,40 @@ func TestDisplacedHolderServesItsRecordsOnceItMayBeAmongTheClosest(t *testing.T)
 				t.Error("the displaced holder omits a retained record")
 			}
 		})
+	}
+}
+
+// The newcomer never catches up, so the displaced holders hand off nothing.
+func TestLookupStreamsNoWithdrawnRecordOfAHolderThatAwaitsItsHandoff(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLifetime)
+	contents := n.Store(n.OldClient, 40)
+	holders := n.GetServers()
+	simtest.InterceptRequests(holders, func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isReconcile := request.(*wire.Reconcile)
+		return isReconcile && !slices.ContainsFunc(holders, func(holder *simulation.Node) bool { return holder.Key.ID() == caller.ID })
+	})
+	n.AddPeer(config.RoleServer, simtest.OldVersion)
+	n.Run(5 * n.Config.MembershipLease)
+	n.ExpectFound(contents, n.OldClient, n.OldClient) // which brings the new view
+	for index := range contents {                     // a shared withdrawal would reach every holder
+		n.Withdraw(n.OldClient, contents[index:index+1])
+		n.Run(2 * time.Second)
+	}
+	n.Run(time.Minute + 2*n.Config.RepairInterval)
+	staleCount, streamedCount := 0, 0
+	for _, content := range contents {
+		for _, holder := range holders {
+			if records := holder.GetRecords(simtest.OldVersion, content); len(records) > 0 && !records[0].Lease.IsWithdrawal {
+				staleCount++
+			}
+		}
+		reader := n.AddPeer(config.RoleClient, simtest.OldVersion)
+		simulation.Await(n.Cluster, func(done func(lookup.Result)) {
+			reader.Peer.Find(content, lookup.Options{OnProvider: func(lookup.Provider) { streamedCount++ }}, done)
+		})
+		reader.Crash()
+	}
+	if staleCount == 0 || streamedCount > 0 {
+		t.Errorf("%d of %d live copies of withdrawn records were streamed, expected 0 of at least 1", streamedCount, staleCount)
 	}
 }
