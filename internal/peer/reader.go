@@ -4,7 +4,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/relay"
@@ -16,7 +15,7 @@ import (
 // The finder shares only the peer's later policies, and is not part of the census.
 func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.PeerID) *lookup.Finder {
 	revisions, schemes, versions := p.Router.Directory.Configuration.GetChain().GetRevisions(), p.config.Software.Schemes, p.Router.GetSelf().Versions
-	policy, contacts := p.Router.Directory.GetPolicy(), p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
+	policy, contacts := p.Router.Directory.GetPolicy(), p.Router.ListFastestContacts(maxSavedContactCount)
 	source := p.Router.Directory
 	return func(h host.Host, network *config.Network, id identity.PeerID) *lookup.Finder {
 		directory := membership.NewDirectory(network)
@@ -25,7 +24,7 @@ func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.Peer
 		relays := relay.NewHost(h, network, id)
 		router := routing.NewRouter(routing.Config{
 			Host: relays, Network: network, Directory: directory, Client: membership.NewClient(relays, &network.Coordinators),
-			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts[:min(len(contacts), maxSavedContactCount)],
+			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts,
 		})
 		relays.Topology = router
 		return &lookup.Finder{Schemes: schemes, Router: router, PolicySource: source}

@@ -116,9 +116,8 @@ func (p *Peer) newSaver(offload func(work, done func()), saved *savedState) *sto
 }
 
 func (p *Peer) encodeState() []byte {
-	contacts := p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
 	return codec.Encode(&savedState{
-		policy: p.Router.Directory.GetPolicy(), contacts: contacts[:min(len(contacts), maxSavedContactCount)],
+		policy: p.Router.Directory.GetPolicy(), contacts: p.Router.ListFastestContacts(maxSavedContactCount),
 		network: new(savedNetworkID(p.config.Network.ID)), revisions: new(p.Router.Directory.Configuration.GetChain().GetRevisions()),
 	})
 }

@@ -83,6 +83,8 @@ func (w *Walk) MayBeInRegion(server identity.Endpoint) bool {
 // is progress: closer than all that replied, or a likely replica.
 func (w *Walk) findCheapest(maxRank float64) (cheapest *candidate, minCost time.Duration) {
 	a := w.approach
+	// Several silent candidates may be inventions of one faulty server, so those that have answered before come first.
+	unprovenCost := time.Duration(max(a.all.CountOverdue(w.router)-RaceWidth+1, 0)) * hopCost
 	for _, c := range w.candidates {
 		rank := w.getRank(c)
 		if rank > maxRank || a.closest != nil && rank >= w.getRank(a.closest) && (rank > likelyRank || a.fruitlessCount >= maxFruitlessCount) {
@@ -92,6 +94,9 @@ func (w *Walk) findCheapest(maxRank float64) (cheapest *candidate, minCost time.
 			continue
 		}
 		roundTrip, _ := w.router.EstimateRoundTrip(c.endpoint)
+		if unprovenCost > 0 && !w.router.HasContact(w.options.Version, c.endpoint.ID) {
+			roundTrip += unprovenCost
+		}
 		if cost := estimateCost(roundTrip, rank); cheapest == nil || cost < minCost {
 			cheapest, minCost = c, cost
 		}

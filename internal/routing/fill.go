@@ -16,6 +16,8 @@ const (
 	// maxFillPassCount lets the contacts of one pass serve as nearer sources of the next.
 	maxFillPassCount = 3
 	fillConcurrency  = 4
+	// minPrekeyProbeCount is the probes whose handshakes cost more than a reply with prekeys.
+	minPrekeyProbeCount = 3
 )
 
 // segment is how a client last filled one part of its table.
@@ -32,7 +34,7 @@ func (r *Router) findSource(s *space, prefix keyspace.Prefix) (source *entry, mi
 	parent := keyspace.NewPrefix(prefix.First(), prefix.Len()-1)
 	var minScore time.Duration
 	for e := range s.table.listEntries() {
-		if e.failureCount > 0 {
+		if e.failureCount > 0 || e.isReferral && s.refresh.hasSilentReferral {
 			continue
 		}
 		cost := e.roundTrip + time.Millisecond
@@ -48,28 +50,35 @@ func (r *Router) findSource(s *space, prefix keyspace.Prefix) (source *entry, mi
 }
 
 // askNearest asks source for its fastest contacts under prefix.
-func (r *Router) askNearest(s *space, source *entry, prefix keyspace.Prefix, maxRoundTrip time.Duration, done func(*Reply)) {
+func (r *Router) askNearest(s *space, source *entry, prefix keyspace.Prefix, maxRoundTrip time.Duration, needsPrekeys bool, done func(*Reply)) {
 	query := &Query{Query: wire.Query{Context: r.Directory.NewContext(s.version, nil, nil), Prefix: prefix, NeedsContacts: true, Selection: wire.SelectNearest}}
-	query.NeedsContactPrekeys = !r.isServer() // a server probes few of them, and is in no hurry
-	if maxRoundTrip > 0 {
+	if query.NeedsContactPrekeys = needsPrekeys; maxRoundTrip > 0 {
 		query.MaxRoundTrip = wire.NewRoundTrip(maxRoundTrip)
 	}
 	r.submitUpkeep(func() { r.SendQuery(source.contact.Endpoint, query, func(reply *Reply, _ error) { done(reply) }) })
 }
 
+// fetchSources asks a client's fastest contact for near servers in every segment, each of
+// which knows that segment better than it does.
+func (r *Router) fetchSources(s *space, done func(*Reply)) {
+	fastest := s.table.findFastest(1)
+	if len(fastest) == 0 {
+		done(nil)
+		return
+	}
+	r.askNearest(s, fastest[0], keyspace.Prefix{}, 0, true, done)
+}
+
 // fill improves the table in up to passCount passes, for as long as they make progress.
 func (r *Router) fill(s *space, passCount int, done func()) {
-	count, concurrency, fillPart, hasProgress := segmentCount, fillConcurrency, r.fillSegment, false
-	if !r.isServer() && s.version != keyspace.BaseVersion && len(s.serverCounts) == 0 { // the first reply may show that it isFilledByBase
-		concurrency = 1
-	}
+	count, fillPart, hasProgress := segmentCount, r.fillSegment, false
 	if r.isServer() {
 		count, fillPart = s.table.getNeighborhoodDepth()+1, r.fillBucket
 		if v := r.findOwnView(s.version); v != nil {
 			count = min(count, v.Prefix.Len()) // SyncNeighbors fills the others
 		}
 	}
-	host.ForEach(count, concurrency, func(index int, finish func()) {
+	host.ForEach(count, fillConcurrency, func(index int, finish func()) {
 		fillPart(s, index, func(isImproved bool) {
 			hasProgress = hasProgress || isImproved
 			finish()
@@ -86,11 +95,11 @@ func (r *Router) fill(s *space, passCount int, done func()) {
 // isFilledByBase reports whether s is a client's, and has so many of the base keyspace's servers
 // that the referrals of that fill both tables. Its first segment still samples the sizes of s.
 func (r *Router) isFilledByBase(s *space) bool {
-	return !r.isServer() && s.version != keyspace.BaseVersion && len(s.serverCounts) > 0 && 3*r.getServerCount(s) >= 2*r.getServerCount(r.getSpace(keyspace.BaseVersion))
+	return !r.isServer() && s.version != keyspace.BaseVersion && len(s.serverCounts) > 0 && 2*r.getServerCount(s) >= r.getServerCount(r.getSpace(keyspace.BaseVersion))
 }
 
 // fillSegment asks for a client's referrals if the segment is due, there is a much
-// nearer source than last time, or the network has grown. SendQuery stores them.
+// nearer source than last time, or the network has doubled. SendQuery stores them.
 func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 	prefix := keyspace.NewPrefix(keyspace.Position{byte(index << (8 - segmentBitCount))}, segmentBitCount)
 	last := &s.refresh.segments[index]
@@ -99,18 +108,19 @@ func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 		return
 	}
 	source, cost := r.findSource(s, prefix)
-	if source == nil || last.sourceCost != 0 && !isFaster(cost+cost/4, last.sourceCost) && 2*r.getServerCount(s) <= 3*last.serverCount {
+	if source == nil || last.sourceCost != 0 && !isFaster(cost+cost/4, last.sourceCost) && r.getServerCount(s) <= 2*last.serverCount {
 		done(false)
 		return
 	}
 	*last = segment{cost, r.getServerCount(s)}
-	r.askNearest(s, source, prefix, 0, func(reply *Reply) {
+	r.askNearest(s, source, prefix, 0, true, func(reply *Reply) {
 		if reply == nil {
 			last.sourceCost = 0
+			s.refresh.hasSilentReferral = s.refresh.hasSilentReferral || source.isReferral
 		} else {
 			last.serverCount = max(last.serverCount, reply.ServerCount)
 		}
-		done(reply != nil)
+		done(reply != nil || source.isReferral)
 	})
 }
 
@@ -123,7 +133,8 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 		return
 	}
 	// Each probe is made for one of these: a free or dead slot, or a live entry.
-	slots := make([]time.Duration, s.table.getCapacity(index)-min(countLive(s.table.getBucket(index)), s.table.getCapacity(index)))
+	freeSlotCount := max(s.table.getCapacity(index)-countLive(s.table.getBucket(index)), 0)
+	slots := make([]time.Duration, freeSlotCount)
 	for i := range slots {
 		slots[i] = r.Network.RequestTimeout
 	}
@@ -140,7 +151,7 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 		done(false)
 		return
 	}
-	r.askNearest(s, source, prefix, slots[0]*3/4, func(reply *Reply) {
+	r.askNearest(s, source, prefix, slots[0]*3/4, freeSlotCount >= minPrekeyProbeCount, func(reply *Reply) {
 		probeCount := 0
 		for i := 0; reply != nil && i < len(reply.Contacts) && probeCount < len(slots); i++ {
 			referral := &reply.Contacts[i]

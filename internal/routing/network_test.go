@@ -85,10 +85,11 @@ func (n *testNetwork) newEndpoint(prefix keyspace.Prefix) identity.Endpoint {
 	}
 }
 
-func (n *testNetwork) addPeer(self identity.Contact, endpoint identity.Endpoint) *testPeer {
+func (n *testNetwork) addPeer(self identity.Contact, endpoint identity.Endpoint, savedContacts ...identity.Endpoint) *testPeer {
 	p := &testPeer{network: n, host: n.AddHost(endpoint), endpoint: endpoint}
 	p.Router = NewRouter(Config{
 		Host: p.host, Network: n.config, Directory: membership.NewDirectory(n.config), Client: membership.NewClient(p.host, &n.config.Coordinators), Self: self,
+		SavedContacts: savedContacts,
 	})
 	return p
 }

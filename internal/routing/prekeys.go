@@ -25,6 +25,8 @@ type knownPrekey struct {
 	// isFromOwner means that the server itself has sent it. Only those are passed on,
 	// so a faulty server misleads only the peers that ask it.
 	isFromOwner bool
+	// isSuspect means that a query has taken a second round trip, because of it or because of a large reply.
+	isSuspect bool
 }
 
 // prekeyTable has the prekeys of servers, by the start of their ids. The zero value is empty.
@@ -82,7 +84,7 @@ func (r *Router) GetMemberPrekeys(v *view.View, target keyspace.Position) []iden
 func (r *Router) preparePrekeys(server identity.PeerID, query *Query) identity.Prekey {
 	now := r.Now()
 	known := r.findPrekey(server, now)
-	if query.NeedsPrekey = !known.IsValidAt(now.Add(identity.PrekeyInterval)); r.isServer() {
+	if query.NeedsPrekey = known.isSuspect || !known.IsValidAt(now.Add(identity.PrekeyInterval)); r.isServer() {
 		query.NeedsPrekey = !known.isFromOwner || !known.IsCurrentAt(now)
 	}
 	if query.Sender != nil {
@@ -91,25 +93,26 @@ func (r *Router) preparePrekeys(server identity.PeerID, query *Query) identity.P
 	return known.Prekey
 }
 
-// forgetPrekey follows a query to server that took a second round trip. A false prekey with
-// a late expiry would keep a client from adopting the true one.
-func (r *Router) forgetPrekey(server identity.PeerID) {
-	if !r.isServer() && r.prekeys.get(server).Expiry != 0 {
-		r.prekeys.set(server, knownPrekey{}, r.Uptime())
+// suspectPrekey follows a query to server that took a second round trip. A false prekey with
+// a late expiry would keep a client from adopting the true one. The client uses it until it
+// has another, since a true one saves a handshake, and a false one costs no more than none.
+func (r *Router) suspectPrekey(server identity.PeerID) {
+	if known := r.prekeys.get(server); !r.isServer() && known.Expiry != 0 {
+		r.prekeys.set(server, knownPrekey{Prekey: known.Prekey, isSuspect: true}, r.Uptime())
 	}
 }
 
 // recordPrekeys keeps the prekeys in a reply of server.
 func (r *Router) recordPrekeys(server identity.PeerID, reply *wire.QueryReply) {
 	if reply.Prekey.Expiry != 0 {
-		r.prekeys.set(server, knownPrekey{reply.Prekey, true}, r.Uptime())
+		r.prekeys.set(server, knownPrekey{Prekey: reply.Prekey, isFromOwner: true}, r.Uptime())
 	}
 	if len(reply.Contacts)+len(reply.MemberPrekeys) == 0 {
 		return
 	}
 	now, uptime := r.Now(), r.Uptime()
 	addReferred := func(owner identity.PeerID, prekey identity.Prekey) {
-		if known := r.findPrekey(owner, now); prekey.Expiry > known.Expiry && prekey.IsValidAt(now) && (!known.isFromOwner || !r.isServer()) {
+		if known := r.findPrekey(owner, now); (prekey.Expiry > known.Expiry || known.isSuspect) && prekey.IsValidAt(now) && (!known.isFromOwner || !r.isServer()) {
 			r.prekeys.set(owner, knownPrekey{Prekey: prekey}, uptime)
 		}
 	}

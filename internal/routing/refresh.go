@@ -23,6 +23,8 @@ type refresh struct {
 	isRunning        bool
 	isWaitingForSeed bool
 	hasJoined        bool
+	// hasFinished means that a refresh has ended since the join.
+	hasFinished bool
 	// activeUntil is the uptime at which the last Activate ends.
 	activeUntil time.Duration
 	// needsSeeds makes the next refresh seed and walk, however complete the table seems.
@@ -37,6 +39,9 @@ type refresh struct {
 	switchCount int
 	// hasSeededBuckets means that a listed server has once had no empty bucket.
 	hasSeededBuckets bool
+	// hasSilentReferral means that one has failed as a source since the start of the refresh. One
+	// faulty server can have invented all of them, so the sources must have answered.
+	hasSilentReferral bool
 	// segments is unused on a server.
 	segments [segmentCount]segment
 	// settledCounts has, for each bucket of a server whose last fill gained nothing,
@@ -56,7 +61,7 @@ func (r *Router) startRefresh(s *space) {
 	if s.refresh.isRunning {
 		return
 	}
-	if !r.getActiveVersions().Contains(s.version) {
+	if !r.getActiveVersions().Contains(s.version) || r.isWaitingForBase(s) {
 		s.refresh.interval, s.refresh.isWaitingForSeed = 0, false
 		return
 	}
@@ -69,9 +74,10 @@ func (r *Router) startRefresh(s *space) {
 	if s.refresh.settledCounts == nil || needsJoin || s.refresh.interval == r.Network.RefreshInterval {
 		s.refresh.settledCounts = map[int]int{}
 	}
-	s.refresh.isRunning, s.refresh.needsSeeds, s.refresh.isOutgrown = true, false, false
+	s.refresh.isRunning, s.refresh.needsSeeds, s.refresh.isOutgrown, s.refresh.hasSilentReferral = true, false, false, false
 	switch finish := func() { r.finishRefresh(s) }; {
 	case !needsJoin:
+		s.refresh.hasJoined = true
 		r.fill(s, maxFillPassCount, finish)
 	case r.joinsByWalk(s):
 		r.joinByWalk(s, finish)
@@ -80,16 +86,36 @@ func (r *Router) startRefresh(s *space) {
 	}
 }
 
+// isWaitingForBase reports whether s is of another keyspace while the first table of the base keyspace is
+// being built. That yields contacts and referrals for s too, so s mostly needs no seeds of its own.
+func (r *Router) isWaitingForBase(s *space) bool {
+	return s.version != keyspace.BaseVersion && !s.refresh.needsSeeds && !r.getSpace(keyspace.BaseVersion).refresh.hasFinished
+}
+
+// startDueRefreshes starts that of each active table which has had none, or has lost its last live contact.
+func (r *Router) startDueRefreshes() {
+	for _, version := range r.getActiveVersions().List() {
+		if s := r.getSpace(version); s.refresh.interval == 0 || s.table.getLiveCount() == 0 && !s.refresh.isWaitingForSeed {
+			s.refresh.interval = r.Network.ProbeInterval
+			r.startRefresh(s)
+		}
+	}
+}
+
 // finishRefresh schedules the next refresh.
 func (r *Router) finishRefresh(s *space) {
-	s.refresh.isRunning, s.refresh.isWaitingForSeed = false, s.table.getLiveCount() == 0
+	s.refresh.isRunning, s.refresh.isWaitingForSeed, s.refresh.hasSilentReferral = false, s.table.getLiveCount() == 0, false
 	maxInterval := r.Network.RefreshInterval
 	if s.refresh.isWaitingForSeed && r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
 		maxInterval = r.Network.ProbeInterval // cut off, as opposed to an unpopulated keyspace
 	}
 	s.refresh.interval = min(refreshGrowthFactor*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
 	s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
-	r.OnRefresh()
+	if r.OnRefresh(); s.refresh.hasJoined && !s.refresh.hasFinished {
+		s.refresh.hasFinished = true
+		r.seedEmptyBuckets(s)
+		r.startDueRefreshes()
+	}
 }
 
 // hasNeighbors reports whether this peer is a server of the keyspace.
@@ -100,7 +126,13 @@ func (r *Router) hasNeighbors(s *space) bool {
 // needsJoin reports whether the table must be built anew. A view that names a server's
 // neighbors spares it the walk to its own position.
 func (r *Router) needsJoin(s *space) bool {
-	return !s.refresh.hasJoined || s.refresh.needsSeeds || s.refresh.isOutgrown || r.isSmall(s) || r.hasNeighbors(s) && r.findOwnView(s.version) == nil
+	if s.refresh.needsSeeds || s.refresh.isOutgrown || r.isSmall(s) {
+		return true
+	}
+	if r.hasNeighbors(s) {
+		return r.findOwnView(s.version) == nil || !r.getSpace(keyspace.BaseVersion).refresh.hasJoined
+	}
+	return !s.refresh.hasJoined
 }
 
 func (r *Router) joinsByWalk(s *space) bool {
@@ -113,7 +145,10 @@ func (r *Router) isSmall(s *space) bool {
 
 // needsNearServer reports whether measuring random servers may find a first near one.
 // Under congestion every server seems far.
-func (r *Router) needsNearServer() bool { return r.latencies.minimum > hopCost && !r.IsCongested() }
+// A peer that has resumed has searched before, so it searches again only after its join.
+func (r *Router) needsNearServer() bool {
+	return r.latencies.minimum > hopCost && !r.IsCongested() && !(r.isResuming && !r.getSpace(keyspace.BaseVersion).refresh.hasFinished)
+}
 
 func (r *Router) recordJoin(s *space, hasSucceeded bool) {
 	s.refresh.joinServerCount = max(s.refresh.joinServerCount, r.getServerCount(r.getSpace(keyspace.BaseVersion)))
@@ -123,20 +158,28 @@ func (r *Router) recordJoin(s *space, hasSucceeded bool) {
 // joinByReferrals builds the table of a client, which has no use for its own neighbors.
 // It spares the key agreements of a walk, unless the table stays small or no seed is near.
 func (r *Router) joinByReferrals(s *space, done func()) {
-	r.fill(s, 1, func() {
-		if r.isSmall(s) && !r.isFilledByBase(s) {
-			r.joinByWalk(s, done)
-			return
-		}
-		if r.recordJoin(s, true); !r.needsNearServer() {
+	fill := func() {
+		r.fill(s, 1, func() {
+			if r.isSmall(s) && !r.isFilledByBase(s) {
+				r.joinByWalk(s, done)
+				return
+			}
+			r.recordJoin(s, true)
 			r.fill(s, maxFillPassCount-1, done)
+		})
+	}
+	r.fetchSources(s, func(reply *Reply) {
+		if s.version != keyspace.BaseVersion || !r.needsNearServer() {
+			fill()
 			return
 		}
-		r.AfterFunc(r.Network.RequestTimeout/2, func() { // the seeds of this refresh are being probed
-			if r.needsNearServer() && s.version == keyspace.BaseVersion {
+		// The referrals of a far source are far too, and the seeds of this refresh are being probed.
+		r.recordJoin(s, reply != nil)
+		r.AfterFunc(r.Network.RequestTimeout/2, func() {
+			if r.needsNearServer() {
 				r.joinByWalk(s, done)
 			} else {
-				r.fill(s, maxFillPassCount-1, done)
+				r.fetchSources(s, func(*Reply) { fill() })
 			}
 		})
 	})

@@ -13,6 +13,8 @@ const (
 	maxSeedCount = 8
 	// routineSeedCount is enough to notice the other side of a healed partition.
 	routineSeedCount = 2
+	// resumeTimeoutDivisor gives the share of a request timeout for which resume waits.
+	resumeTimeoutDivisor = 4
 	// maxRacedCoordinatorCount and maxRacedSeedCount bound the handshakes of ExpediteJoin.
 	maxRacedCoordinatorCount = 5
 	maxRacedSeedCount        = 3 * maxSeedCount
@@ -23,13 +25,27 @@ const (
 func (r *Router) selectSeedCount(s *space) int {
 	switch {
 	case len(r.upkeep.tasks) >= maxSeedCount: // congestion has delayed earlier probes
+	case r.isResuming && s.version == keyspace.BaseVersion && !s.refresh.hasJoined && (r.replyTime == 0 || s.refresh.isWaitingForSeed):
 	case s.refresh.isWaitingForSeed && s.table.getLiveCount() > 0 && !r.joinsByWalk(s) && (r.hasRacedCoordinators || !r.needsNearServer()): // enough seeds have been probed
-	case r.isSmall(s) || s.refresh.needsSeeds || r.needsNearServer():
+	case r.isSmall(s) || s.refresh.needsSeeds || r.needsNearServer() && s.version == keyspace.BaseVersion:
 		return maxSeedCount
 	case s.refresh.interval == r.Network.RefreshInterval:
 		return routineSeedCount
 	}
 	return 0
+}
+
+// resume probes a few of the fastest saved contacts, each of which is a near source for
+// the table. The peer seeds as at its first start only if they do not answer soon.
+func (r *Router) resume() {
+	saved := r.config.SavedContacts
+	r.offerSample(saved[:min(len(saved), maxSeedCount)], keyspace.BaseVersion, routineSeedCount)
+	r.AfterFunc(r.Network.RequestTimeout/resumeTimeoutDivisor, func() {
+		if r.replyTime == 0 {
+			r.isResuming = false
+			r.startRefresh(r.getSpace(keyspace.BaseVersion))
+		}
+	})
 }
 
 // seed probes up to count each of configured servers, saved ones, and those that a coordinator names.
@@ -98,6 +114,9 @@ func (r *Router) isUnseeded(s *space) bool {
 // fill may never find their members, because its sources are neighbors with the same empty
 // bucket, and every walk to that prefix which reaches these neighbors ends there.
 func (r *Router) seedEmptyBuckets(s *space) {
+	if !r.hasNeighbors(s) || !s.refresh.hasFinished { // the first refresh fills most buckets
+		return
+	}
 	prefixes := r.listEmptyBuckets(s)
 	if s.refresh.hasSeededBuckets && len(prefixes) > 0 {
 		prefixes = []keyspace.Prefix{prefixes[r.Random().IntN(len(prefixes))]}

@@ -32,6 +32,9 @@ type entry struct {
 	// isReferral means that it has answered only the server that named it. Only
 	// clients, which pass on no contacts, keep referrals, and drop one at its first failure.
 	isReferral bool
+	// hasUpgraded means that it has been offered with a further keyspace. It gets the next
+	// routine probe, since all tables that list it would otherwise probe it at its restart.
+	hasUpgraded bool
 }
 
 func (e *entry) isLive() bool { return !e.isReferral && !e.isDead() }

@@ -58,12 +58,7 @@ func (r *Router) FollowIntervals() {
 // maintain runs once per ProbeInterval.
 func (r *Router) maintain() {
 	r.maintenanceTimer.Schedule(host.Jitter(r, r.Network.ProbeInterval))
-	for _, version := range r.getActiveVersions().List() {
-		if s := r.getSpace(version); s.refresh.interval == 0 || s.table.getLiveCount() == 0 && !s.refresh.isWaitingForSeed {
-			s.refresh.interval = r.Network.ProbeInterval
-			r.startRefresh(s)
-		}
-	}
+	r.startDueRefreshes()
 	for _, s := range r.spaces {
 		s.table.trim()
 	}
@@ -77,13 +72,14 @@ func (r *Router) maintain() {
 	}
 }
 
-// maintainClient renews one segment of one table in every idle period. Referrals
-// replace most liveness probes, since the servers that name them make those.
+// maintainClient renews one segment of one table in every idle period, and checks one of each table in every
+// tick. Referrals replace most liveness probes, since the servers that name them make those.
 func (r *Router) maintainClient() {
-	versions := r.getActiveVersions().List()
+	versions, segmentIndex := r.getActiveVersions().List(), r.tickCount%segmentCount
 	if r.tickCount%idleProbeTickCount == 0 {
 		turn := r.tickCount / idleProbeTickCount
-		r.getSpace(versions[turn%len(versions)]).refresh.segments[turn/len(versions)%segmentCount].sourceCost = 0
+		segmentIndex = turn / len(versions) % segmentCount
+		r.getSpace(versions[turn%len(versions)]).refresh.segments[segmentIndex].sourceCost = 0
 		r.probeLeastRecent((*entry).isDead)
 	} else if r.Uptime()-r.replyTime > idleProbeTickCount*r.Network.ProbeInterval {
 		r.probeLeastRecent((*entry).isAnswered)
@@ -99,17 +95,22 @@ func (r *Router) maintainClient() {
 			r.startRefresh(s)
 			s.refresh.joinServerCount = v.EstimateServerCount()
 		default:
-			r.fill(s, 1, func() {})
+			r.fillSegment(s, segmentIndex, func(bool) {})
 		}
 	}
 }
 
-// probeLeastRecent probes the matching entry of any table that has gone unchecked
-// the longest, if that is more than an idle period.
+// probeLeastRecent probes a matching entry of any table that hasUpgraded, or else the one
+// that has gone unchecked the longest, if that is more than an idle period.
 func (r *Router) probeLeastRecent(matches func(*entry) bool) {
 	var oldest *entry
 	for _, s := range r.spaces {
 		for e := range s.table.listEntries() {
+			if matches(e) && e.hasUpgraded {
+				e.hasUpgraded = false
+				r.probe(e.contact.Endpoint)
+				return
+			}
 			if matches(e) && (oldest == nil || e.checkTime < oldest.checkTime) {
 				oldest = e
 			}
@@ -169,7 +170,8 @@ func (r *Router) Offer(contact identity.Contact) bool {
 	return slices.ContainsFunc(contact.Versions.List(), func(version keyspace.Version) bool {
 		t := r.getSpace(version).table
 		if e := t.entries[contact.Endpoint.ID]; e != nil {
-			return !e.isLive() || e.contact.Endpoint != contact.Endpoint || !e.contact.Versions.ContainsAll(contact.Versions)
+			e.hasUpgraded = e.hasUpgraded || !e.contact.Versions.ContainsAll(contact.Versions)
+			return !e.isLive() || e.contact.Endpoint != contact.Endpoint
 		}
 		return t.hasRoom(position)
 	}) && r.probe(contact.Endpoint)
