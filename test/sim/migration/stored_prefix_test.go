@@ -33,7 +33,11 @@ func TestReaderSendsV1NothingForAStoredRecordThatFReplicasLack(t *testing.T) {
 		content := n.Store(n.NewClient, 1)[0]
 		position := simulation.GetScheme(simtest.OldVersion).Locate(content)
 		n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-			if query, isQuery := message.(*wire.Query); isQuery && from == reader.Endpoint && query.Context.Keyspace == simtest.OldVersion && query.Prefix.Len() > 2 && query.Prefix.Contains(position) {
+			query, isQuery := message.(*wire.Query)
+			if !isQuery || query.Selection == wire.SelectNearest && query.Read == nil { // a table is filled with every prefix of 3 bits
+				return
+			}
+			if from == reader.Endpoint && query.Context.Keyspace == simtest.OldVersion && query.Prefix.Len() > 2 && query.Prefix.Contains(position) {
 				t.Errorf("the reader sent v1 a prefix of %d bits", query.Prefix.Len())
 			}
 		}
