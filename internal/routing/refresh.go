@@ -147,7 +147,7 @@ func (r *Router) isSmall(s *space) bool {
 // Under congestion every server seems far.
 // A peer that has resumed has searched before, so it searches again only after its join.
 func (r *Router) needsNearServer() bool {
-	return r.latencies.minimum > hopCost && !r.IsCongested() && !(r.isResuming && !r.getSpace(keyspace.BaseVersion).refresh.hasFinished)
+	return r.latencies.minimum > hopCost && !r.IsCongested() && (!r.isResuming || r.getSpace(keyspace.BaseVersion).refresh.hasFinished)
 }
 
 func (r *Router) recordJoin(s *space, hasSucceeded bool) {
