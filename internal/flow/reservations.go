@@ -77,7 +77,10 @@ func (r *Reservations[Writer]) ReserveBlocking(writer Writer, id uint64, load in
 
 func (r *Reservations[Writer]) reserve(writer Writer, id uint64, load int, age, now, pause time.Duration) (retryDelay time.Duration) {
 	isRequest := func(w reservation[Writer]) bool { return w.writer == writer && w.id == id }
-	hasWaited := slices.ContainsFunc(r.waiters, isRequest)
+	// A queued write can arrive before its retry time, which is rounded down to milliseconds for the others.
+	hasWaited := slices.ContainsFunc(r.waiters, func(w reservation[Writer]) bool {
+		return isRequest(w) && w.deadline-GrantLifetime-time.Millisecond <= now
+	})
 	r.waiters = slices.DeleteFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline < now || isRequest(w) })
 	isQueued := hasWaited || len(r.waiters) > 0
 	rank, olderLoad := 0, 0

@@ -34,6 +34,8 @@ type Intent struct {
 	NeedsGrant bool
 	// Fingerprints has the shortest encoding in ascending order.
 	Fingerprints []keyfilter.Fingerprint
+	// Admission, if not nil, is that of the Stores that follow. The reply then also grants a short wait in the server.
+	Admission *Admission
 	// Purpose is not encoded.
 	Purpose Purpose
 	// ResentSize is as in Store.
@@ -56,6 +58,7 @@ func (m *Intent) Code(c *codec.Codec) {
 			*fingerprint = previous
 		}
 	})
+	codec.Extension(c, admissionExtension, &m.Admission)
 }
 
 // IntentReply answers an Intent. An acknowledgement means that all its entries are durable.

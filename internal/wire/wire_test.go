@@ -212,6 +212,10 @@ func removeExtensions(message Message) {
 	switch message := message.(type) {
 	case *Grant:
 		message.FilterSuspension = nil
+	case *Store:
+		message.Admission = nil
+	case *Intent:
+		message.Admission = nil
 	case *Extend:
 		message.Search = nil
 	case *ExtendReply:

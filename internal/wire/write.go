@@ -2,6 +2,7 @@ package wire
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
@@ -15,6 +16,8 @@ type Store struct {
 	// provider nor in the server's own view needs it.
 	Credential *view.View
 	Batch      record.Batch
+	// Admission, if not nil, stands for a Reserve. The server keeps the request until its turn, or refuses it as busy.
+	Admission *Admission
 	// Purpose is not encoded.
 	Purpose Purpose
 	// ResentSize, if not nil, counts the bytes that the transport sends again. It is not encoded.
@@ -26,7 +29,25 @@ func (m *Store) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Optional(c, &m.Credential)
 	m.Batch.Code(c)
+	codec.Extension(c, admissionExtension, &m.Admission)
 }
+
+// admissionExtension is the number of Store.Admission and of Intent.Admission.
+const admissionExtension = 0
+
+// Admission ranks a Store for which its caller has no grant.
+type Admission struct {
+	// AgeMilliseconds is as in Reserve.
+	AgeMilliseconds uint32
+}
+
+// GetAge returns AgeMilliseconds as a duration.
+func (m *Admission) GetAge() time.Duration {
+	return time.Duration(m.AgeMilliseconds) * time.Millisecond
+}
+
+// Code implements codec.Value.
+func (m *Admission) Code(c *codec.Codec) { codec.Uint(c, &m.AgeMilliseconds) }
 
 // GetResentSize returns the ResentSize of request, which is nil for other types than Store and Intent.
 func GetResentSize(request Message) *atomic.Int64 {

@@ -77,6 +77,8 @@ type regionAttempt struct {
 	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
 	hasDifference  bool
+	// hasSentRecords means that this attempt or an earlier one has sent a Store. Until then a retry has nothing to compare.
+	hasSentRecords bool
 	// hasHolder means that some server has shown a record.
 	hasHolder bool
 	// isLingering means that the attempt is in the write's lingering.

@@ -7,6 +7,8 @@ const (
 	busySampleCount = 64
 	// maxBusyShare exceeds the share of the few servers that are copying at any time.
 	maxBusyShare = 0.25
+	// busyMemory is how long the share lasts without a reply.
+	busyMemory = time.Minute
 )
 
 // busyMeter tells an overloaded network from single busy servers.
@@ -17,7 +19,7 @@ type busyMeter struct {
 }
 
 func (m *busyMeter) addReply(isBusy bool, now time.Duration) {
-	if now-m.sampleTime >= fullServerMemory {
+	if now-m.sampleTime >= busyMemory {
 		m.share = 0
 	}
 	if m.share, m.sampleTime = m.share-m.share/busySampleCount, now; isBusy {
@@ -26,5 +28,5 @@ func (m *busyMeter) addReply(isBusy bool, now time.Duration) {
 }
 
 func (m *busyMeter) isOverloaded(now time.Duration) bool {
-	return m.share > maxBusyShare && now-m.sampleTime < fullServerMemory
+	return m.share > maxBusyShare && now-m.sampleTime < busyMemory
 }

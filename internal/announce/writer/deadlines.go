@@ -28,7 +28,7 @@ func (a *regionAttempt) requestDeadlines(done func()) {
 	}
 	intent := &Intent{
 		Router: a.router, Throttle: w.Throttle, View: a.view, Fingerprints: make([]keyfilter.Fingerprint, len(indexes)), Purpose: w.getPurpose(),
-		IsEnabled: w.IsEnabled, BusyTimeout: w.Timeout, History: a.intentHistory, IsUrgent: len(w.Records) <= wire.MaxAnonymousIntentCount,
+		IsEnabled: w.IsEnabled, BusyTimeout: w.Timeout, History: a.intentHistory, getAdmission: a.newAdmission, IsUrgent: len(w.Records) <= wire.MaxAnonymousIntentCount,
 	}
 	for i, index := range indexes {
 		intent.Fingerprints[i] = keyfilter.NewFingerprint(w.Records[index].Position)

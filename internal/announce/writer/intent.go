@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyfilter"
@@ -43,6 +42,8 @@ type Intent struct {
 	IsUrgent bool
 	// History includes this attempt once it has ended.
 	History IntentHistory
+	// getAdmission, if not nil, returns the rank of the Stores that follow.
+	getAdmission func() *wire.Admission
 	// IsFromHolder exempts the requests from the policy check. A holder's keys are known to the other replicas.
 	IsFromHolder bool
 
@@ -52,8 +53,8 @@ type Intent struct {
 	HasAcknowledgement bool
 	// informed has the replicas that know a deadline for one of the keys, in the order of their replies.
 	informed []identity.Endpoint
-	// grantTimes has the uptime at which a replica has admitted the Stores that follow.
-	grantTimes map[identity.PeerID]time.Duration
+	// grants has each replica that has answered a request for one, and whether it has granted any.
+	grants map[identity.PeerID]bool
 	// hasLateRequest means that an acknowledgement did not count for the time of its request.
 	hasLateRequest bool
 	// refusal is the latest one of any replica.
@@ -76,7 +77,7 @@ func (in *Intent) Start(done func()) {
 	networkTime, _ := in.Router.GetNetworkTime()
 	in.expiry, in.Deadlines = in.Router.Network.GetIntentExpiry(networkTime), make([]int64, len(in.Fingerprints))
 	hasFailed := false
-	in.grantTimes = map[identity.PeerID]time.Duration{}
+	in.grants = map[identity.PeerID]bool{}
 	in.sendPages(func(p *intentPage, finish func()) {
 		if hasFailed && p.isSuperseded() {
 			in.Router.AfterFunc(0, finish)
@@ -97,25 +98,17 @@ func (in *Intent) Start(done func()) {
 	})
 }
 
-func (in *Intent) recordReply(server identity.Endpoint, reply *wire.IntentReply) {
+func (in *Intent) recordReply(server identity.Endpoint, request *wire.Intent, reply *wire.IntentReply) {
 	if reply == nil {
 		return
 	}
 	if reply.HasDeadline && !slices.Contains(in.informed, server) {
 		in.informed = append(in.informed, server)
 	}
-	if reply.IsGranted {
-		in.grantTimes[server.ID] = in.Router.Uptime()
+	if request.NeedsGrant {
+		in.grants[server.ID] = in.grants[server.ID] || reply.IsGranted
+		in.Throttle.denials.addReply(!in.grants[server.ID], in.Router.Uptime())
 	}
-}
-
-// hasGrant reports whether a Store to server needs no wire.Reserve now. in may be nil.
-func (in *Intent) hasGrant(server identity.PeerID) bool {
-	if in == nil {
-		return false
-	}
-	grantTime, isGranted := in.grantTimes[server]
-	return isGranted && in.Router.Uptime()-grantTime < flow.GrantLifetime/2
 }
 
 // SendConfirmation follows Start. It tells the replicas the deadlines, and runs done once each

@@ -22,6 +22,8 @@ const (
 	// spareDelayDivisor gives the time without a reply after which it asks the others, as a part of the request timeout.
 	// That exceeds a handshake and a request to any server, which the round trips to the peer's near contacts do not predict.
 	spareDelayDivisor = 3
+	// slackDelayDivisor gives the delay of retransmissions before that, as a part of the request timeout.
+	slackDelayDivisor = 12
 	// maxTimeoutFactor is for an intent that is not urgent, or has failed twice. A quorum needs all
 	// its replies in one attempt, so a timeout under load would discard the others' work.
 	maxTimeoutFactor = 3
@@ -169,6 +171,9 @@ func (p *intentPage) send(share intentShare) {
 	if r.extraTimeout = (maxTimeoutFactor - 1) * p.router.Network.RequestTimeout; in.IsUrgent {
 		r.extraTimeout = min(r.extraTimeout, time.Duration(in.History.failureCount)*p.router.Network.RequestTimeout)
 	}
+	if len(p.spares) > 0 { // a loss takes only a part of intentSlack
+		r.minRetransmissionDelay = p.router.Network.RequestTimeout / slackDelayDivisor
+	}
 	if r.isThrottled {
 		message.ResentSize = &p.throttle.loss.resentSize
 	}
@@ -183,13 +188,16 @@ func (p *intentPage) send(share intentShare) {
 		p.firstSendTime = cmp.Or(p.firstSendTime, sendTime)
 		sent := message
 		sent.Context, sent.IsAnonymous = context, in.IsUrgent && r.busyCount+in.History.failureCount == 0
+		if sent.NeedsGrant && in.getAdmission != nil {
+			sent.Admission = in.getAdmission()
+		}
 		return &sent
 	}
 	r.done = func(_ []wire.CellDigest, err error) {
 		if err != nil {
 			e.receipt = wire.Receipt{}
 		} else {
-			in.recordReply(share.server, e.intentReply)
+			in.recordReply(share.server, &message, e.intentReply)
 			p.scheduleSpares()
 		}
 		if !p.isConfirmed {

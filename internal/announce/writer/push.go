@@ -39,9 +39,9 @@ type transfer struct {
 	concurrency, runningCount int
 	// isFilling means that a request may still take more of unsent.
 	isFilling bool
-	// isAdmitted means that the server has given a grant or a receipt and is not full, and
-	// isContended that writes queue there.
-	isAdmitted, isContended bool
+	admission admissionState
+	// isContended means that writes queue at the server.
+	isContended bool
 	// refused is the indexes of the records whose keys are full, or whose deadlines are short.
 	refused   []int
 	hasFailed bool
@@ -78,9 +78,7 @@ func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDige
 		}
 		a.write.HasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
-	if a.intent.hasGrant(e.server.ID) {
-		t.applyGrant()
-	}
+	t.admission = a.getAdmission(e.server.ID)
 	t.advance()
 }
 
@@ -125,11 +123,9 @@ func (t *transfer) sendNext() {
 // applyPressure takes nil from a server that has room.
 func (t *transfer) applyPressure(pressure *wire.Pressure) {
 	t.attempt.throttle.busy.addReply(pressure != nil, t.attempt.router.Uptime())
-	t.isContended, t.isAdmitted = pressure != nil, pressure == nil || !pressure.IsFull
-	switch {
-	case !t.isAdmitted:
-		t.concurrency = 1
-		t.attempt.throttle.recordFullServer()
+	switch t.isContended, t.admission = pressure != nil, admissionGranted; {
+	case t.isContended && pressure.IsFull:
+		t.concurrency, t.admission = 1, admissionDenied
 	case t.isContended:
 		t.concurrency = max(t.concurrency/2, 1)
 	default:
@@ -138,15 +134,14 @@ func (t *transfer) applyPressure(pressure *wire.Pressure) {
 }
 
 func (t *transfer) applyGrant() {
-	if t.isAdmitted = true; !t.isContended {
+	if t.admission = admissionGranted; !t.isContended {
 		t.concurrency = grantedConcurrency
 	}
 }
 
-// getUnadmittedCount returns the entries, from r on, that the server has yet to admit. The
-// rare refusal of a short transfer costs less than a Reserve before each.
+// getUnadmittedCount returns the entries, from r on, that need a Reserve.
 func (t *transfer) getUnadmittedCount(r *storeRequest) int {
-	if t.isAdmitted || t.unsentCount == 0 && !t.attempt.throttle.hasFullServer() {
+	if t.admission != admissionDenied {
 		return 0
 	}
 	return r.recordCount + t.unsentCount
@@ -190,7 +185,12 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 		a.scheduleEnd()
 	}
 	r.newMessage = func(context wire.Context) wire.Message {
-		return &wire.Store{Context: context, Credential: a.write.Credential, Batch: a.write.newBatch(r.indexes, r.leases), Purpose: a.write.getPurpose()}
+		store := &wire.Store{Context: context, Credential: a.write.Credential, Batch: a.write.newBatch(r.indexes, r.leases), Purpose: a.write.getPurpose()}
+		a.hasSentRecords = true
+		if r.asksForAdmission = t.admission == admissionQueued && r.size > MaxUnthrottledSize; r.asksForAdmission {
+			store.Admission = a.newAdmission()
+		}
+		return store
 	}
 	r.done = func(_ []wire.CellDigest, err error) {
 		remainder := &storeRequest{leases: r.leases}

@@ -42,6 +42,8 @@ type sender struct {
 	operationTime time.Duration
 	// busyTimeout ends the wait for busy servers once no request has succeeded for this long.
 	busyTimeout, progressTime time.Duration
+	// hasManyRecords means that the operation is not urgent, although its requests may be small.
+	hasManyRecords bool
 	// hasBusyTimedOut means that busyTimeout has ended a request.
 	hasBusyTimedOut bool
 	// unsentCount is the large requests that wait for the throttle or for a server.
@@ -63,6 +65,8 @@ type outboundRequest struct {
 	isPolicyExempt bool
 	// extraTimeout is added to the timeout that follows from recordCount.
 	extraTimeout time.Duration
+	// minRetransmissionDelay is for a request whose loss would delay nothing.
+	minRetransmissionDelay time.Duration
 	// isThrottled makes a small request wait like a large one.
 	isThrottled bool
 	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that need a wire.Reserve.
@@ -77,6 +81,9 @@ type outboundRequest struct {
 	onGrant func()
 	// onResult does not run once the sender has stopped.
 	onResult func(wire.Message, error)
+
+	// asksForAdmission means that the latest attempt was a Store with a wire.Admission.
+	asksForAdmission bool
 
 	reservationID uint64
 	busyCount     int
@@ -119,14 +126,19 @@ func (s *sender) isRequired() bool {
 	return s.router.Directory.GetPolicy().Required.Contains(s.keyspace)
 }
 
+// newAdmission returns the operation's rank at busy servers, where writes to a keyspace that is not required go last.
+func (s *sender) newAdmission() *wire.Admission {
+	if !s.isRequired() {
+		return &wire.Admission{}
+	}
+	return &wire.Admission{AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds())}
+}
+
 // reserve sends r once its server has admitted entryCount entries.
 func (s *sender) reserve(r *outboundRequest, entryCount int) {
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
 	r.wasBlocking = r.isBlocking()
-	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), IsBlocking: r.wasBlocking}
-	if s.isRequired() { // other writes go last
-		request.AgeMilliseconds = uint32((s.router.Uptime() - s.operationTime).Milliseconds())
-	}
+	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: s.newAdmission().AgeMilliseconds, IsBlocking: r.wasBlocking}
 	s.unsentCount++
 	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
 		switch s.unsentCount--; {
@@ -207,13 +219,23 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	if store, isStore := request.(*wire.Store); isStore && r.size > MaxUnthrottledSize {
 		store.ResentSize = &s.throttle.loss.resentSize
 	}
+	if r.asksForAdmission {
+		timeout += flow.MaxQueueTime
+	}
 	if s.needsPolicyCheck(r) {
 		timeout = min(timeout, s.router.Policy.GetDisclosureTimeout())
 	}
 	sendTime := s.router.Uptime()
-	s.router.Call(r.server, request, host.CallOptions{Timeout: timeout, RetransmissionDelay: wire.GetGroupDelay(request)}, func(reply wire.Message, err error) {
-		if stored, isStored := reply.(*wire.StoreReply); isStored && r.size > MaxUnthrottledSize {
-			s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
+	// A write waits in its server for its turn and a sync, which the transport would take for a loss.
+	options := host.CallOptions{Timeout: timeout, RetransmissionDelay: r.minRetransmissionDelay + wire.GetGroupDelay(request)}
+	if r.isThrottled || s.hasManyRecords {
+		options.RetransmissionDelay = max(options.RetransmissionDelay, 2*s.throttle.holdTime)
+	}
+	s.router.Call(r.server, request, options, func(reply wire.Message, err error) {
+		if stored, isStored := reply.(*wire.StoreReply); isStored {
+			if s.throttle.addHoldTime(stored.HoldMilliseconds); r.size > MaxUnthrottledSize {
+				s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
+			}
 		}
 		release()
 		s.finish(r, reply, err)
@@ -224,11 +246,17 @@ func (s *sender) finish(r *outboundRequest, reply wire.Message, err error) {
 	if _, isRefusal := errors.AsType[*wire.Failure](err); (isRefusal || errors.Is(err, errPolicyUnchecked) && !s.isStopped) && s.onRefusal != nil {
 		s.onRefusal(err)
 	}
+	if r.asksForAdmission && isFailure(err, wire.FailureBusy) {
+		s.throttle.denials.addReply(true, s.router.Uptime())
+	}
 	if isFailure(err, wire.FailureBusy) && r.onBusy == nil { // a transfer counts its own
 		s.throttle.busy.addReply(true, s.router.Uptime())
 	}
 	switch {
 	case s.isStopped:
+	case isFailure(err, wire.FailureBusy) && r.asksForAdmission: // the Reserve that follows names the wait
+		r.asksForAdmission = false
+		s.retryLater(r, 0, err)
 	case isFailure(err, wire.FailureBusy):
 		r.busyCount++
 		maxDelay := max(s.router.Network.RenewInterval, s.router.Network.ProbeInterval)

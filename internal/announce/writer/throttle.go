@@ -33,11 +33,13 @@ const (
 	minStoreSize = 8000
 	// MaxStoreSize keeps a Store, with a view, in datagrams.
 	MaxStoreSize = 56_000
-	// fullServerMemory is how long short transfers ask for room after a server had none.
-	fullServerMemory = time.Minute
 	// minQueueSampleCount is the samples in a row beyond maxLateness that take the window below jitterWindow.
 	// A queue on the link delays every packet, and a busy server only its own.
 	minQueueSampleCount = 3
+	// holdSampleCount is the replies, about those of two regions, in which holdTime falls to a third.
+	holdSampleCount = 64
+	// maxHoldTime bounds the delay that a slow server adds to the retransmissions to the others.
+	maxHoldTime = time.Second
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
 	rateCheckInterval = time.Second
 )
@@ -49,8 +51,9 @@ type Throttle struct {
 	meter    queueMeter
 	loss     lossMeter
 	capacity capacityMeter
-	busy     busyMeter
-	retries  retryPacer
+	// busy counts the replies that report a queue, and denials those that refuse a place in it.
+	busy, denials busyMeter
+	retries       retryPacer
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -71,8 +74,8 @@ type Throttle struct {
 	unprobedSize int
 	// answeredTime is when the latest request that has given a sample was sent.
 	answeredTime time.Duration
-	// fullServerEnd is fullServerMemory after a server was last full.
-	fullServerEnd time.Duration
+	// holdTime is about the longest time that one of the last Stores has spent in its server.
+	holdTime time.Duration
 }
 
 // NewThrottle takes a function that returns the rate limit in bytes per second, or 0 for none.
@@ -183,9 +186,7 @@ func (t *Throttle) chargeRate(nextTime *time.Duration, size int) {
 	}
 }
 
-func (t *Throttle) hasWaiters() bool    { return t.pacer.GetLoad()+t.leasePacer.GetLoad() > 0 }
-func (t *Throttle) recordFullServer()   { t.fullServerEnd = t.router.Uptime() + fullServerMemory }
-func (t *Throttle) hasFullServer() bool { return t.router.Uptime() < t.fullServerEnd }
+func (t *Throttle) hasWaiters() bool { return t.pacer.GetLoad()+t.leasePacer.GetLoad() > 0 }
 
 // takeProbedSize counts a request of size bytes. If a probe is due, it returns the bytes since the last one.
 func (t *Throttle) takeProbedSize(size int) (probedSize int) {
@@ -214,6 +215,11 @@ func (t *Throttle) addDelivery(server identity.Endpoint, sendTime time.Duration,
 	if delay := t.getLinkRoundTrip(sendTime, holdMilliseconds) - t.meter.baselines[server]; delay >= 0 { // or the baseline has a queue
 		t.capacity.addDelivery(size, delay, t.router.Uptime())
 	}
+}
+
+// addHoldTime takes the reply to any Store.
+func (t *Throttle) addHoldTime(holdMilliseconds uint32) {
+	t.holdTime = max(t.holdTime-t.holdTime/holdSampleCount, min(time.Duration(holdMilliseconds)*time.Millisecond, maxHoldTime))
 }
 
 // getLinkRoundTrip leaves out the time in the server, whose admission limits its own queue.

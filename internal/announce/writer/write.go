@@ -186,7 +186,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 			region := indexes[:count]
 			indexes = indexes[count:]
 			regions.Add(1, func(finishRegion func()) {
-				slots.Add(1, func(releaseSlot func()) {
+				slots.Add(w.getRegionLoad(), func(releaseSlot func()) {
 					w.writeRegion(region, v, closest, previous, releaseSlot, func() {
 						releaseSlot()
 						finishRegion()
@@ -211,6 +211,15 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 		}
 	}
 	startNext()
+}
+
+// getRegionLoad returns the slots that the next region takes. While the servers' queues are too long to
+// wait in, further regions would only add Reserves.
+func (w *Write) getRegionLoad() int {
+	if w.Throttle.denials.isOverloaded(w.Router.Uptime()) {
+		return RegionConcurrency
+	}
+	return 1
 }
 
 func (w *Write) endLingering() {
@@ -278,9 +287,9 @@ func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
 // onHalfFinished is as in regionAttempt. done runs in a later callback.
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, onHalfFinished, done func()) {
-	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true}
+	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true, hasSentRecords: previous.hasSentRecords}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
-	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.CallTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
+	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.CallTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled, hasManyRecords: len(w.Records) > MaxUrgentCount}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}
@@ -288,7 +297,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a.onHalfFinished = onHalfFinished
 	a.onRefusal = func(err error) { w.Refusal = err }
 	isKnownEmpty := previous.hasDifference && !previous.canPush && !previous.hasHolder && w.Mode != ModeExtend
-	if (w.Mode.IsRenewal() || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount && !isKnownEmpty {
+	if (w.Mode.IsRenewal() || previous.hasSentRecords && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount && !isKnownEmpty {
 		a.leases, a.canPush = w.Leases, !w.Mode.IsRenewal() || previous.hasDifference
 	}
 	if w.Mode == ModeExtend && a.canPush { // no request has room for the leases

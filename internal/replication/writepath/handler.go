@@ -22,9 +22,11 @@ type WriteHandler struct {
 	listingCheck listingCheck
 	// anonymousLoad measures the anonymous intents that wait for the store.
 	anonymousLoad int
-	sampler       claimSampler
-	group         writeGroup
-	groupTimer    *host.Timer
+	// queuedLoad measures the Stores that wait for their admission.
+	queuedLoad int
+	sampler    claimSampler
+	group      writeGroup
+	groupTimer *host.Timer
 }
 
 // New returns the write handler of local.

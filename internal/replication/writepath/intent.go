@@ -71,9 +71,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 			if isCountable {
 				reply.Receipt = h.Member.NewIntentReceipt(snapshot, request.Context.ViewEpoch)
 			}
-			if now := h.Router.Uptime(); request.NeedsGrant && !request.IsAnonymous && !h.Reservations.IsContended(now) {
-				reply.IsGranted = h.Reservations.Reserve(caller.ID, 0, requestLoad+len(request.Fingerprints), 0, now) == 0
-			}
+			reply.IsGranted = request.NeedsGrant && !request.IsAnonymous && h.reserveForIntent(caller.ID, request)
 			send(reply)
 		})
 	}

@@ -67,6 +67,10 @@ func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.
 // Store makes all records of a provider's request durable that have a future deadline, or none
 // of them. Of a member's request it keeps the valid ones, even if it refuses the others.
 func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
+	if request.Admission != nil {
+		h.queueStore(caller, request, reply)
+		return
+	}
 	// The wait for a group is no backlog.
 	beginWrite := sync.OnceValue(func() (finish func(time.Duration)) {
 		return h.Reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())

@@ -36,9 +36,10 @@ func limitStoreRate(n *simtest.Network, server *simulation.Node, entriesPerSecon
 					n.DiskDelay = nil
 					return writeDuration
 				}
-				if server.Peer.HandleRequest(caller, request, send); n.DiskDelay != nil {
+				if server.Peer.HandleRequest(caller, request, send); n.DiskDelay != nil && store.Admission == nil {
 					n.T.Fatal("the handler of a Store started no disk work")
 				}
+				n.DiskDelay = nil // a Store that waits for its admission has had its time in the queue
 			})
 		}
 	}))

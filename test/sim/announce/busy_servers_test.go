@@ -129,6 +129,8 @@ func TestOnlyAWriteThatBlocksAQuorumPassesAServersQueue(t *testing.T) {
 				switch request := request.(type) {
 				case *wire.Intent:
 					request.NeedsGrant = false
+				case *wire.Store:
+					return refuseWithoutGrant(request, send)
 				case *wire.Reserve:
 					if request.EntryCount > 0 && !request.IsBlocking {
 						send(&wire.ReserveReply{Context: wire.Context{Keyspace: simtest.OldVersion}, RetryMilliseconds: uint16(queueDuration.Milliseconds())})

@@ -15,12 +15,22 @@ import (
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
 
+// refuseWithoutGrant answers request as a full server does if it asks for admission, and reports whether it has.
+func refuseWithoutGrant(request *wire.Store, send func(wire.Message)) bool {
+	if request.Admission != nil {
+		send(wire.NewFailure(wire.FailureBusy, "the server has no room"))
+	}
+	return request.Admission != nil
+}
+
 // refuseReserves makes servers admit Stores only through a Reserve for which isRefused returns false.
 func refuseReserves(servers []*simulation.Node, isRefused func(*wire.Reserve) bool) {
 	simtest.InterceptRequests(servers, func(_ host.Caller, request wire.Message, send func(wire.Message)) bool {
 		switch request := request.(type) {
 		case *wire.Intent:
 			request.NeedsGrant = false
+		case *wire.Store:
+			return refuseWithoutGrant(request, send)
 		case *wire.Reserve:
 			if request.EntryCount > 0 && isRefused(request) {
 				send(&wire.ReserveReply{Context: wire.Context{Keyspace: request.Context.Keyspace}, RetryMilliseconds: 500})
@@ -54,6 +64,8 @@ func TestRepeatedAttemptThatBlocksAQuorumPassesAServersQueue(t *testing.T) {
 		switch request := request.(type) {
 		case *wire.Intent:
 			request.NeedsGrant = false
+		case *wire.Store:
+			return refuseWithoutGrant(request, send)
 		case *wire.Extend:
 			hasExtend = true
 		case *wire.Reserve:
