@@ -14,9 +14,6 @@ const (
 	readDelayMemory = 3 * time.Second
 	// coresPerSharedWorker is the inverse of the share of the cores that background work keeps.
 	coresPerSharedWorker = 4
-	// maxWaitFactor times the duration of background work bounds how much of its wait the
-	// shedder counts. Brief work that waits long is delayed by reads, and does not delay them.
-	maxWaitFactor = 20
 	// meteredWorkerCount is at least the concurrency that the callers of OffloadMetered allow themselves.
 	meteredWorkerCount = 12
 )
@@ -65,13 +62,8 @@ func (l *Loop) submitWork(target *lane, workers Workers, yieldsToReads bool, wor
 	}
 	l.mutex.Unlock()
 	workers.Submit(func() {
-		startTime := l.driver.ReadClock()
 		work()
-		now := l.driver.ReadClock()
 		l.mutex.Lock()
-		if target.id != laneRead && target.id != laneControl && target.id != laneRelay {
-			l.shedder.AddOtherWork(min(now-submitTime, maxWaitFactor*(now-startTime)), now)
-		}
 		target.offloadCount--
 		target.callbacks.Push(done)
 		l.startRunnerAndUnlock(true)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -47,9 +46,7 @@ type inboundRequest struct {
 	message     wire.Message
 	arrivalTime time.Duration
 	size        int
-	// threshold is the server's lasting one at arrivalTime.
-	threshold  flow.Threshold
-	isAnswered bool
+	isAnswered  bool
 }
 
 // SetHandler makes handler serve requests. Until then request packets are
@@ -99,11 +96,8 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 // enqueueRequest queues request, unless the threshold refuses its priority.
 func (l *Loop) enqueueRequest(request *inboundRequest) {
 	l.mutex.Lock()
-	if _, isReserve := request.message.(*wire.Reserve); isReserve {
-		l.shedder.AddBulkWrite(request.arrivalTime)
-	}
-	var threshold flow.Threshold
-	request.threshold, threshold = l.shedder.GetThresholds(request.QueueDelay+request.lane.getQueueDelay(request.arrivalTime), request.arrivalTime)
+	delay := request.QueueDelay + request.lane.getQueueDelay(request.arrivalTime)
+	threshold := l.shedder.GetThreshold(delay, request.arrivalTime)
 	isWithinShare := l.readShares.chargeRead(getShareKey(&request.Request), request.message, threshold, request.arrivalTime)
 	if !isWithinShare {
 		threshold = 0 // no other priority would be admitted
@@ -111,7 +105,8 @@ func (l *Loop) enqueueRequest(request *inboundRequest) {
 	if !isWithinShare || threshold.Refuses(wire.GetPriority(request.message)) {
 		l.shed.Overloaded++
 		refusal := wire.NewOverloadFailure(threshold)
-		refusal.IsLasting = l.shedder.AddRefusal(threshold, request.arrivalTime)
+		l.shedder.AddSample(delay, request.arrivalTime)
+		refusal.IsLasting = threshold.RefusesFirstReads() && threshold.IsLasting()
 		l.mutex.Unlock()
 		request.sendReply(refusal)
 		return
@@ -168,7 +163,7 @@ func (r *inboundRequest) finish(message wire.Message) {
 	r.lane.addPending(getShareKey(&r.Request), -1, -r.size)
 	r.lane.served.addReply(message, delay)
 	if reply, isRead := message.(*wire.QueryReply); isRead {
-		reply.Threshold = max(r.threshold, r.loop.shedder.AddSample(delay, now))
+		reply.Threshold = r.loop.shedder.AddSample(delay, now)
 		r.loop.readDelay.addSample(delay, now)
 	}
 }

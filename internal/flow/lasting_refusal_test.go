@@ -5,25 +5,31 @@ import (
 	"time"
 )
 
-func TestOnlyALongRunOfHighThresholdsIsLasting(t *testing.T) {
+func TestOnlyALongRunOfLateReadsIsLasting(t *testing.T) {
+	const lateDelay, lateTime = 2 * maxShedDelay, time.Second
 	for name, test := range map[string]struct {
-		threshold                Threshold
-		interval                 time.Duration
-		hasPromptReads, expected bool
+		promptTime, interval time.Duration
+		expected             bool
 	}{
-		"most priorities":  {majorityThreshold, maxRefusalGap / 2, true, true},
-		"a few priorities": {majorityThreshold - 1, maxRefusalGap / 2, true, false},
-		"separate stalls":  {majorityThreshold, maxRefusalGap, true, false},
-		"dropped requests": {majorityThreshold, 2 * maxRefusalGap, false, true},
+		"late reads":       {0, 10 * time.Millisecond, true},
+		"brief dips":       {minCalmTime / 2, 10 * time.Millisecond, true},
+		"separate stalls":  {2 * minCalmTime, 10 * time.Millisecond, false},
+		"dropped requests": {0, latenessMemory * 3 / 4, true},
 	} {
 		var shedder Shedder
-		for age := time.Duration(0); age < 2*OverloadDelay; age += test.interval {
-			if test.hasPromptReads {
-				shedder.AddSample(time.Millisecond, time.Hour+age)
+		hasLasted := false
+		for age := time.Duration(0); age < 4*OverloadDelay; age += test.interval {
+			delay := lateDelay
+			if age%(lateTime+test.promptTime) >= lateTime {
+				delay = time.Millisecond
 			}
-			if isLasting := shedder.AddRefusal(test.threshold, time.Hour+age); isLasting != (test.expected && age >= OverloadDelay) {
-				t.Errorf("%s: the refusal after %v has IsLasting %t", name, age, isLasting)
+			isLasting := shedder.AddSample(delay, time.Hour+age).IsLasting()
+			if hasLasted = hasLasted || isLasting; isLasting && age < OverloadDelay {
+				t.Errorf("%s: the threshold after %v is lasting, expected none before %v", name, age, OverloadDelay)
 			}
+		}
+		if hasLasted != test.expected {
+			t.Errorf("%s: IsLasting was %t, expected %t", name, hasLasted, test.expected)
 		}
 	}
 }

@@ -22,6 +22,10 @@ const (
 	// A refusal counts as refusalWeight replies with refusalDelay, since two stop a lookup.
 	refusalWeight = repliesPerOperation / 2
 	refusalDelay  = 3 * LateDelay
+	// PreviewDelay is the time in queues that previews accept beyond that of whole lookups, so they get the servers first.
+	PreviewDelay = 2 * LateDelay
+	// previewReplyWeight is repliesPerOperation over the mean replies of a preview.
+	previewReplyWeight = 3
 	// longQueueDelay is above the peaks of a steady overload.
 	longQueueDelay = 5 * LateDelay / 2
 )
@@ -29,6 +33,14 @@ const (
 // AddReply records how long a call spent in queues, and the threshold that its server named.
 func (l *Limiter) AddReply(queueDelay time.Duration, threshold Threshold) {
 	l.addSample(queueDelay, threshold, 1)
+}
+
+// AddPreviewReply is AddReply for the limiter of previews, to which only the thresholds of FirstBand apply.
+func (l *Limiter) AddPreviewReply(queueDelay time.Duration, threshold Threshold) {
+	if !threshold.RefusesFirstReads() {
+		threshold = 0
+	}
+	l.addSample(max(queueDelay-PreviewDelay, 0), threshold, previewReplyWeight)
 }
 
 // AddRefusal records a call that its server has refused with threshold, which is 0 for a full queue.

@@ -12,8 +12,6 @@ const (
 	minExcessLength = 4
 	// excessDelay is a queue that no caller's limit aims for, so some of them cannot go lower.
 	excessDelay = 2 * LateDelay
-	// previewFactor times the limit is that of previews.
-	previewFactor = 2
 	// maxOverloadedWait is how long an operation waits during an overload.
 	maxOverloadedWait = 100 * time.Millisecond
 	// overloadMemory is how long an overload lasts after the arrival of the last refused operation.
@@ -37,9 +35,7 @@ type Limiter struct {
 
 	window  Window
 	repeats repeatWindow
-	// previews has the first steps of waiting operations.
-	previews Window
-	probe    pathProbe
+	probe   pathProbe
 	// limit is 0 until the first operation. From calmTime on, a prompt reply raises it to calmLimit.
 	limit                 float64
 	calmTime, overloadEnd time.Duration
@@ -105,16 +101,6 @@ func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func
 		})
 	})
 	return cancel
-}
-
-// SubmitPreview runs start for the first step of a waiting operation, which is a small part of its
-// work and may be all that its caller needs. A caller that is overloaded, or one of many, runs none.
-func (l *Limiter) SubmitPreview(start func(release func())) (cancel func()) {
-	if l.IsOverloaded() || l.limit < smallLimit {
-		return func() {}
-	}
-	l.previews.SetLimit(previewFactor * int(l.limit))
-	return l.previews.Submit(1, start)
 }
 
 // getOldestWaiter needs HasWaiters.

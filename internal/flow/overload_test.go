@@ -21,11 +21,11 @@ func (m *serverModel) offer(loadFactor float64, duration time.Duration) (utiliza
 	var servedCount, refusedCount float64
 	for end := m.now + duration; m.now < end; m.now += time.Duration(m.random.ExpFloat64() * float64(modelServiceTime) / loadFactor) {
 		delay := max(m.idleEnd-m.now, 0)
-		if _, threshold := m.shedder.GetThresholds(delay, m.now); threshold.Refuses(DrawPriority(m.random)) {
+		threshold := m.shedder.GetThreshold(delay, m.now)
+		if m.shedder.AddSample(delay, m.now); threshold.Refuses(DrawPriority(m.random)) {
 			refusedCount++
 			continue
 		}
-		m.shedder.AddSample(delay, m.now)
 		servedCount, maxDelay, m.idleEnd = servedCount+1, max(maxDelay, delay), m.now+delay+modelServiceTime
 	}
 	return servedCount * float64(modelServiceTime) / float64(duration), refusedCount / (servedCount + refusedCount), maxDelay
@@ -48,18 +48,15 @@ func TestShedderRefusesOnlyTheExcess(t *testing.T) {
 	}
 }
 
-func TestShedderIgnoresOneStallAndRareRequests(t *testing.T) {
-	var stalled, idle Shedder
+func TestShedderRefusesNoPromptReadAfterAStall(t *testing.T) {
+	var shedder Shedder
 	for index := range time.Duration(1000) {
-		delay := time.Duration(0)
+		delay, now := time.Duration(0), index*10*time.Millisecond
 		if index >= 500 && index < 520 {
 			delay = time.Minute
 		}
-		stalled.AddSample(delay, index*10*time.Millisecond)
-		idle.AddSample(time.Second, index*time.Second/4)
-		a, _ := stalled.GetThresholds(0, index*10*time.Millisecond)
-		if b, _ := idle.GetThresholds(0, index*time.Second/4); a != 0 || b != 0 {
-			t.Fatalf("at request %d the thresholds are %d after a stall and %d with 4 late requests a second", index, a, b)
+		if reported, threshold := shedder.AddSample(delay, now), shedder.GetThreshold(0, now); reported.IsLasting() || threshold != 0 {
+			t.Fatalf("at request %d the reply names %d, and a prompt read meets %d, expected no lasting threshold and 0", index, reported, threshold)
 		}
 	}
 }
@@ -134,30 +131,18 @@ func TestLimiterRefusesASustainedExcessQuickly(t *testing.T) {
 	}
 }
 
-func TestShedderRefusesNoneOfAFewReadsThatWritesDelay(t *testing.T) {
-	for readInterval, isRefusalExpected := range map[time.Duration]bool{20 * time.Millisecond: false, time.Millisecond: true} {
-		var shedder Shedder
-		var now time.Duration
-		for ; now < 10*time.Second; now += readInterval {
-			shedder.AddOtherWork(readInterval/2, now)
-			shedder.AddSample(300*time.Millisecond, now)
-		}
-		if lasting, immediate := shedder.GetThresholds(0, now); (lasting > 0) != isRefusalExpected || (immediate > 0) != isRefusalExpected {
-			t.Errorf("with a read every %v beside writes, the thresholds are %d and %d", readInterval, lasting, immediate)
-		}
-	}
-}
-
-func TestShedderRefusesNothingSoonAfterABulkWrite(t *testing.T) {
-	var shedder Shedder
-	shedder.AddBulkWrite(0)
-	var now time.Duration
-	for _, end := range []time.Duration{bulkWriteMemory / 2, 2 * bulkWriteMemory} {
-		for ; now < end; now += 20 * time.Millisecond {
-			shedder.AddSample(300*time.Millisecond, now)
-		}
-		if _, threshold := shedder.GetThresholds(0, now); (threshold > 0) != (end > bulkWriteMemory) {
-			t.Errorf("the threshold %v after a bulk write is %d, expected 0 only within %v", end, threshold, bulkWriteMemory)
+// The rate of reads must not matter: most servers of a large network have few, and share their cores.
+func TestLastingDelayShedsListsThenProofsThenFirstReads(t *testing.T) {
+	for _, readInterval := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 250 * time.Millisecond} {
+		for delay, band := range map[time.Duration]Band{100 * time.Millisecond: ListBand, 150 * time.Millisecond: ProofBand, 260 * time.Millisecond: ProofBand, 300 * time.Millisecond: FirstBand} {
+			var shedder Shedder
+			var now time.Duration
+			for ; now < 10*time.Second; now += readInterval {
+				shedder.AddSample(delay, now)
+			}
+			if threshold := shedder.GetThreshold(delay, now); !threshold.IsLasting() || Priority(threshold) < band.Lowest || Priority(threshold) > band.Highest {
+				t.Errorf("with a read every %v that takes %v, the threshold is %d, expected a lasting one in %v", readInterval, delay, threshold, band)
+			}
 		}
 	}
 }
@@ -168,7 +153,7 @@ func TestShedderRefusesNothingAfterASuspension(t *testing.T) {
 	shedder.AddSample(time.Millisecond, time.Second)
 	for index := range time.Duration(50) {
 		queueDelay, now := 700*time.Millisecond-index*10*time.Millisecond, 4*time.Second+index*time.Millisecond
-		if _, threshold := shedder.GetThresholds(queueDelay, now); threshold != 0 {
+		if threshold := shedder.GetThreshold(queueDelay, now); threshold != 0 {
 			t.Fatalf("read %d after the suspension met the threshold %d, expected 0", index, threshold)
 		}
 		shedder.AddSample(queueDelay, now)
@@ -181,7 +166,7 @@ func TestShedderMarksSlowReadsBeforeItRefusesAny(t *testing.T) {
 	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
 		prompt, slow = shedder.AddSample(5*time.Millisecond, now), shedder.AddSample(50*time.Millisecond, now)
 	}
-	if _, immediate := shedder.GetThresholds(0, 5*time.Second); prompt != 0 || slow != Saturated || immediate != 0 {
+	if immediate := shedder.GetThreshold(50*time.Millisecond, 5*time.Second); prompt != 0 || slow != Saturated || immediate != 0 {
 		t.Errorf("prompt and slow replies name %d and %d, and the threshold is %d, expected 0, %d and 0", prompt, slow, immediate, Saturated)
 	}
 }
@@ -196,7 +181,7 @@ func TestShedderRecoversOnASharedCore(t *testing.T) {
 		for ; now < phase.end; now += 10 * time.Millisecond {
 			shedder.AddSample(phase.delay, now)
 		}
-		if lasting, _ := shedder.GetThresholds(0, now); (lasting > 0) != phase.isRefusalExpected {
+		if lasting := shedder.AddSample(phase.delay, now); (lasting > 0) != phase.isRefusalExpected {
 			t.Errorf("after delays of %v until %v the threshold is %d, expected refusals: %t", phase.delay, now, lasting, phase.isRefusalExpected)
 		}
 	}

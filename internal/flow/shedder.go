@@ -1,86 +1,43 @@
 package flow
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
+// journal/first-providers-first.md has the measurements behind these values.
 const (
-	// targetDelay is the mean time from a read's arrival to its reply at a saturated server.
+	// targetDelay is the mean time from a read's arrival to its reply above which the threshold exceeds Saturated.
 	targetDelay = 60 * time.Millisecond
-	// shedInterval is the shortest time between two changes of the lasting threshold.
-	shedInterval = 200 * time.Millisecond
-	// shedGain is the change of the admitted share for each targetDelay of error.
-	shedGain = 0.15
-	// maxDelayRatio bounds that error.
-	maxDelayRatio = 3
-	// recoveryFactor raises the admitted share for each interval without a queue.
-	recoveryFactor = 1.5
-	// After minCalmIntervalCount intervals in a row below half of targetDelay, calmRecoveryFactor applies
-	// instead. On shared cores the delay of a calm server can stay above that of an empty queue.
-	minCalmIntervalCount = 3
-	calmRecoveryFactor   = 3
-	// minShedSampleCount is the reads of an interval below which refusing some gains nothing.
-	minShedSampleCount = 3
-	// While other work is pending for over maxOtherShare of the time, fewer reads than
-	// minDominantSampleCount in an interval are not the cause of their delay.
-	maxOtherShare          = 0.25
-	minDominantSampleCount = 40
-	// bulkWriteMemory is how long after a sign of a bulk write such work is assumed, also of other peers on the core.
-	bulkWriteMemory = 10 * time.Second
-	// minLateIntervalCount keeps a single stall from raising the lasting threshold.
-	minLateIntervalCount = 3
+	// maxShedDelay is that mean at the highest threshold. It is about half of the wait after which a request is dropped unread.
+	maxShedDelay = 360 * time.Millisecond
+	// onsetGain makes the threshold steeper until the overload has lasted. A sudden load would otherwise
+	// queue seconds of work, and a refusal in that time only pauses its lookup.
+	onsetGain = 3
+	// shedSmoothingTime is the time over which the mean is smoothed, and maxShedWeight the weight of a rare sample.
+	shedSmoothingTime = 100 * time.Millisecond
+	maxShedWeight     = 0.5
+	// minCalmTime with a mean below targetDelay ends an overload.
+	minCalmTime = time.Second
 	// minSuspension is the time without a request or a reply after which the server was idle or suspended.
-	minSuspension = 2 * shedInterval
+	minSuspension = 400 * time.Millisecond
 	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
 	latenessMemory = 2 * time.Second
-	// A run of refusals from majorityThreshold up ends with a prompt read that comes maxRefusalGap after the last,
-	// or after saturationMemory. A gap alone may be one in which the server has only dropped requests.
-	majorityThreshold = math.MaxUint8 / 2
-	maxRefusalGap     = time.Second
 )
 
-// Shedder sets a server's threshold so that its reads take targetDelay on average.
-// The zero value refuses nothing.
+// Shedder makes a server's threshold proportional to the recent delay of its reads. That needs few samples,
+// and a server that cannot shed its own load reports no more than its delay. The zero value refuses nothing.
 type Shedder struct {
-	refusedShare float64
-	// The sums are those of the interval that began at startTime.
-	startTime, delaySum time.Duration
-	sampleCount         int
-	// previousRatio is the last interval's mean delay over targetDelay.
-	previousRatio float64
-	// lateIntervalCount is the latest intervals in a row that were above the target.
-	lateIntervalCount int
-	// calmIntervalCount is those that were below half of it.
-	calmIntervalCount int
-	// otherTime is the interval's sum of AddOtherWork, and otherShare its smoothed share.
-	otherTime  time.Duration
-	otherShare float64
-	// bulkWriteEnd is bulkWriteMemory after the last AddBulkWrite.
-	bulkWriteEnd time.Duration
-	// isDelayedByOthers means that other work delays the reads, so refusing those would free nothing.
-	isDelayedByOthers bool
-	// lastDelay is the latest sample, taken at lastTime.
-	lastDelay, lastTime time.Duration
+	// meanDelay is smoothed over the samples, of which the last was at sampleTime.
+	meanDelay, sampleTime time.Duration
 	// activityTime is that of the latest request or reply, and resumeTime of the first after minSuspension.
 	activityTime, resumeTime time.Duration
 	// latenessEnd is latenessMemory after the latest delay above the target.
 	latenessEnd time.Duration
-	// overloadStart and refusalTime bound the present run of refusals from majorityThreshold up, if refusalTime is not 0.
-	overloadStart, refusalTime time.Duration
-}
-
-// AddRefusal records that threshold has refused a request, and reports whether the server has refused
-// most priorities for OverloadDelay. A caller with few operations has no history from which to know that.
-func (s *Shedder) AddRefusal(threshold Threshold, now time.Duration) (isLasting bool) {
-	if threshold < majorityThreshold {
-		return false
-	}
-	if s.refusalTime == 0 || now-s.refusalTime >= saturationMemory {
-		s.overloadStart = now
-	}
-	s.refusalTime = now
-	return now-s.overloadStart >= OverloadDelay
+	// overloadStart and overloadTime are the first and the latest time of the present overload at which
+	// meanDelay was above targetDelay. overloadStart is 0 without an overload.
+	overloadStart, overloadTime time.Duration
 }
 
 // excludeSuspension returns the part of delay during which the server was running. A
@@ -95,86 +52,41 @@ func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
 	return min(delay, max(now-s.resumeTime, 0))
 }
 
-// AddSample records the time from the arrival of a read to its reply, and returns the
-// lowest threshold for that reply.
+// AddSample records the time from the arrival of a read to its reply or refusal, and returns the threshold for that reply.
 func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
-	s.advance(now)
-	s.lastDelay, s.lastTime = s.excludeSuspension(delay, now), now
-	if s.delaySum += s.lastDelay; s.lastDelay <= targetDelay && now-s.refusalTime >= maxRefusalGap {
-		s.refusalTime = 0
+	delay = min(s.excludeSuspension(delay, now), 2*maxShedDelay)
+	if now-s.sampleTime >= latenessMemory {
+		s.meanDelay, s.overloadStart = 0, 0
 	}
-	if s.sampleCount++; s.lastDelay > targetDelay/2 && s.isLoadedByReads() {
+	weight := min(float64(max(now-s.sampleTime, 0))/float64(shedSmoothingTime), maxShedWeight)
+	s.meanDelay, s.sampleTime = s.meanDelay+time.Duration(weight*float64(delay-s.meanDelay)), now
+	if s.meanDelay > targetDelay {
+		s.overloadStart, s.overloadTime = cmp.Or(s.overloadStart, now), now
+		return s.newThreshold(s.meanDelay, now)
+	}
+	if now-s.overloadTime > minCalmTime {
+		s.overloadStart = 0
+	}
+	if delay > targetDelay/2 {
 		return Saturated
 	}
 	return 0
 }
 
-// getRecentDelay returns the latest delay, until a queue of that length has had time to drain.
-func (s *Shedder) getRecentDelay(now time.Duration) time.Duration {
-	return max(s.lastDelay-max(now-s.lastTime-shedInterval, 0), 0)
+// GetThreshold returns the threshold for a request that has waited queueDelay. One that has met no queue is never refused.
+func (s *Shedder) GetThreshold(queueDelay, now time.Duration) Threshold {
+	if delay := min(s.excludeSuspension(queueDelay, now), s.meanDelay); delay > targetDelay {
+		return s.newThreshold(delay, now)
+	}
+	return 0
 }
 
-// AddOtherWork records how long a write, a copy or other background work has taken.
-func (s *Shedder) AddOtherWork(duration, now time.Duration) {
-	s.otherTime += duration
-	s.advance(now)
-}
-
-// AddBulkWrite records that a provider is sending large writes, or waits to.
-func (s *Shedder) AddBulkWrite(now time.Duration) { s.bulkWriteEnd = now + bulkWriteMemory }
-
-// GetThresholds returns the lasting threshold, which replies report, and the one for a
-// request that has waited queueDelay. A sudden load would queue seconds of work before
-// the first reacts, so the second halves the admitted share at once for each half of
-// targetDelay beyond one and a half.
-func (s *Shedder) GetThresholds(queueDelay, now time.Duration) (lasting, immediate Threshold) {
-	s.advance(now)
-	delay := s.getRecentDelay(now)
-	if queueDelay = s.excludeSuspension(queueDelay, now); queueDelay > delay {
-		delay, s.lastDelay, s.lastTime = queueDelay, queueDelay, now
+// newThreshold takes a delay above targetDelay. The lowest bit of the result is Threshold.IsLasting.
+func (s *Shedder) newThreshold(delay, now time.Duration) Threshold {
+	const levelCount = math.MaxUint8 / 2
+	share, lowest := float64(delay-targetDelay)/float64(maxShedDelay-targetDelay), Saturated+2
+	if now-s.overloadStart < OverloadDelay {
+		share, lowest = onsetGain*share, Saturated+1
 	}
-	admittedShare := 1 - s.refusedShare
-	lasting = newThreshold(admittedShare)
-	if excess := float64(delay)/float64(targetDelay) - 1.5; excess > 0 && s.isLoadedByReads() {
-		return lasting, newThreshold(admittedShare * math.Exp2(-2*excess))
-	}
-	return lasting, lasting
-}
-
-func (s *Shedder) isLoadedByReads() bool {
-	return !s.isDelayedByOthers || s.sampleCount >= minDominantSampleCount
-}
-
-func newThreshold(admittedShare float64) Threshold {
-	return Threshold(min((1-admittedShare)*math.MaxUint8, math.MaxUint8-1))
-}
-
-func (s *Shedder) advance(now time.Duration) {
-	elapsed := now - s.startTime
-	if elapsed < shedInterval {
-		return
-	}
-	s.otherShare += (min(float64(s.otherTime)/float64(elapsed), 2) - s.otherShare) * min(float64(elapsed)/float64(8*shedInterval), 1)
-	s.isDelayedByOthers, s.otherTime = (s.otherShare > maxOtherShare || now < s.bulkWriteEnd) && s.sampleCount < minDominantSampleCount, 0
-	ratio := 0.0
-	if s.sampleCount >= minShedSampleCount && !s.isDelayedByOthers {
-		ratio = float64(s.delaySum) / float64(s.sampleCount) / float64(targetDelay)
-	}
-	if s.lateIntervalCount++; ratio <= 1 {
-		s.lateIntervalCount = 0
-	}
-	if s.calmIntervalCount += int(elapsed / shedInterval); ratio >= 0.5 {
-		s.calmIntervalCount = 0
-	}
-	factor := 1 + shedGain*(1-min(ratio, maxDelayRatio))
-	switch {
-	case s.calmIntervalCount >= minCalmIntervalCount:
-		factor = math.Pow(calmRecoveryFactor, float64(min(int(elapsed/shedInterval), s.calmIntervalCount-minCalmIntervalCount+1)))
-	case ratio < 1.0/8:
-		factor = math.Pow(recoveryFactor, float64(elapsed/shedInterval))
-	case s.refusedShare == 0 && s.lateIntervalCount < minLateIntervalCount, ratio > 1 && ratio < 0.9*s.previousRatio:
-		factor = 1 // it may be a stall, or the queue is draining already
-	}
-	s.refusedShare = 1 - min(max((1-s.refusedShare)*factor, 2.0/math.MaxUint8), 1)
-	s.startTime, s.delaySum, s.sampleCount, s.previousRatio = now, 0, 0, ratio
+	return lowest + 2*Threshold(min(share, 1)*(levelCount-1))
 }

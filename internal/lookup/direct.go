@@ -205,12 +205,31 @@ func (s *directSearch) retry(attempt int) {
 	if !s.canProve() && (s.getProof() == proof.Adequate || !s.lookup.isStalled()) {
 		return
 	}
+	isRestricted := s.lookup.isRestricted()
+	if !s.canProve() && isRestricted {
+		return
+	}
 	if !s.canProve() && !s.hasAskedAll && (s.view != nil || s.hasAuthority) { // so far it has had only its first reads
 		s.askReplicas(true)
 		return
 	}
 	repliedCount, _ := s.tracker.CountReplicas()
 	repliedCount += s.fetchCount + len(s.deferredReplies) // a walk would read their pages again
+	if !isRestricted {
+		s.repeatReads(attempt)
+	}
+	// The cached view may be stale, or a record may be on servers that are not members. But while
+	// no server at all replies, a walk would only add to what delays them.
+	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt && (s.view == nil || s.router.HasReplySince(s.lookup.startTime)))
+	isWidening := !isRestricted && attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden() && !s.lookup.isLinkSlow()
+	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
+		s.hasWidened = isWidening || s.hasWidened
+		s.startWalk(false)
+	}
+}
+
+// repeatReads asks the replicas and sources again whose answers are missing.
+func (s *directSearch) repeatReads(attempt int) {
 	if !s.lookup.isProbing() {
 		s.askReplicas(true)
 	}
@@ -219,12 +238,4 @@ func (s *directSearch) retry(attempt int) {
 	}
 	s.askFilters(attempt >= wideAttempt && !s.lookup.mayBeQueued()) // at the first retry, the slowest replies are mostly about to arrive
 	s.pollReplica()
-	// The cached view may be stale, or a record may be on servers that are not members. But while
-	// no server at all replies, a walk would only add to what delays them.
-	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt && (s.view == nil || s.router.HasReplySince(s.lookup.startTime)))
-	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden() && !s.lookup.isLinkSlow()
-	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
-		s.hasWidened = isWidening || s.hasWidened
-		s.startWalk(false)
-	}
 }

@@ -44,6 +44,10 @@ type overload struct {
 	queueTime time.Duration
 	// cancelPreview and releasePreview do the same for the preview, and may be nil.
 	cancelPreview, releasePreview func()
+	// hasPreview means that the preview has begun.
+	hasPreview bool
+	// isAmongSaturatedServers is Limiter.HasSaturatedServers at the start.
+	isAmongSaturatedServers bool
 	// slotServedCount is servedCount when the lookup got its last slot.
 	slotServedCount int
 	// awaitsRepeat means that it waits for a slot in order to ask all replicas again.
@@ -67,7 +71,10 @@ type overload struct {
 	// demand is shared with the transport of each query.
 	demand flow.Demand
 	// shedReason is set if overload has ended the lookup.
-	shedReason string
+	shedReason  string
+	secondStage stageState
+	// stageReason says why the second stage is shed.
+	stageReason string
 }
 
 const (
@@ -80,14 +87,26 @@ func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
 	l.timer.Schedule(l.getStartDeadline())
-	refuse := l.timer.Expedite
+	l.isAmongSaturatedServers = l.Router.Limiter.HasSaturatedServers()
+	refuse, refusePreview := func() { l.Router.AfterFunc(0, l.handleRefusal) }, l.timer.Expedite
 	if l.hasLongTimeout = l.options.isTimeoutLong(); l.hasLongTimeout {
-		refuse = nil
+		refuse, refusePreview = nil, nil
 	}
-	if l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse); !l.isAdmitted && !l.isBridged {
-		l.cancelPreview = l.Router.Limiter.SubmitPreview(l.startPreview)
+	if l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse); !l.isAdmitted && l.hasStages() {
+		l.cancelPreview = l.Router.PreviewLimiter.Submit(l.startPreview, refusePreview)
 	}
 	return l.stop
+}
+
+// handleRefusal follows that of a slot.
+func (l *lookup) handleRefusal() {
+	switch {
+	case l.isDone || l.isAdmitted:
+	case l.cancelPreview != nil && l.hasStages():
+		l.shedSecondStage(localOverloadReason)
+	default:
+		l.timer.Expedite()
+	}
 }
 
 // getStartDeadline returns the age after which the rest of the timeout is too short for a round of reads.
@@ -95,55 +114,71 @@ func (l *lookup) getStartDeadline() time.Duration {
 	return l.options.Timeout - min(l.options.Timeout/2, minRunTime)
 }
 
-// startPreview reads the nearest replicas while the lookup waits to ask the others, so
-// that its first provider does not wait for the proofs of other lookups.
+// startPreview runs the first stage of a lookup that has no slot, so that its first
+// provider does not wait for the proofs of other lookups.
 func (l *lookup) startPreview(release func()) {
-	l.releasePreview = release
-	l.startSearches()
-}
-
-func (l *lookup) endPreview() {
-	for _, end := range [...]func(){l.cancelPreview, l.releasePreview} {
-		if end != nil {
-			end()
-		}
+	if l.releasePreview, l.hasPreview = release, true; l.secondStage == stageShed {
+		l.admit(nil)
+	} else {
+		l.startSearches()
 	}
 }
 
+func (l *lookup) endPreview() {
+	if l.cancelPreview != nil {
+		l.cancelPreview()
+	}
+	l.releaseAfterIdleTime(&l.Router.PreviewLimiter, &l.releasePreview)
+}
+
+// admit starts the timers. release is nil if the second stage is shed, and the lookup keeps the slot of its preview.
 func (l *lookup) admit(release func()) {
-	now := l.Router.Uptime()
-	l.queueTime = now - l.startTime
-	l.options.Timeout -= l.queueTime
-	l.startTime, l.release, l.isAdmitted = now, release, true
+	l.release, l.isAdmitted = release, true
+	l.restartClock()
 	if l.servedCount == 0 && l.isOverloadConfirmed() && l.Router.IsBackingOff() && !l.Router.IsAwaitingAdmission() {
 		l.shedReason = networkOverloadReason
 		l.timer.Expedite()
 		return
 	}
 	l.fansOut = l.shouldFanOut()
-	if l.endPreview(); l.answerTime != 0 {
-		l.answerTime = now
+	if release != nil {
+		l.endPreview()
 	}
 	l.advanceSearches()
-	l.timer.Stop()
-	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
 	l.startSearches()
 }
 
-func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.Limiter.IsOverloaded() }
+// restartClock follows a wait for admission, which must not count as a wait for replies.
+func (l *lookup) restartClock() {
+	waitTime := l.getAge()
+	l.queueTime, l.options.Timeout = l.queueTime+waitTime, l.options.Timeout-waitTime
+	if l.startTime, l.attempt = l.startTime+waitTime, 0; l.answerTime != 0 {
+		l.answerTime = l.startTime
+	}
+	l.timer.Stop()
+	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
+}
+
+func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.PreviewLimiter.IsOverloaded() }
 
 // isOverloadConfirmed reports whether the servers say that an excess has lasted, and this peer's own lookups are too few to cause it.
 func (l *lookup) isOverloadConfirmed() bool {
 	return !l.hasLongTimeout && l.Router.Limiter.IsAtMinimum() && l.Router.IsOverloadConfirmed()
 }
 
-// releaseSlot frees the limiter's slot, if the lookup holds it. The random delay keeps peers from acting in phase.
+// releaseSlot frees the slots that the lookup holds.
 func (l *lookup) releaseSlot() {
-	release := l.release
-	if l.release = nil; release == nil {
+	l.endPreview()
+	l.releaseAfterIdleTime(&l.Router.Limiter, &l.release)
+}
+
+// releaseAfterIdleTime frees a slot of limiter, unless *slot is nil. The random delay keeps peers from acting in phase.
+func (l *lookup) releaseAfterIdleTime(limiter *flow.Limiter, slot *func()) {
+	release := *slot
+	if *slot = nil; release == nil {
 		return
 	}
-	if idleTime := l.Router.Limiter.GetIdleTime(!l.hasReply && l.refusedCount == 0); idleTime > 0 {
+	if idleTime := limiter.GetIdleTime(!l.hasReply && l.refusedCount == 0); idleTime > 0 {
 		l.Router.AfterFunc(time.Duration(l.Router.Random().Int64N(int64(2*idleTime))), release)
 	} else {
 		release()
@@ -162,6 +197,9 @@ func (l *lookup) releaseIfWaiting() {
 // acquireSlot reports whether the lookup may ask all replicas now. A slow one first needs
 // a slot again, and its searches advance once it has that.
 func (l *lookup) acquireSlot() bool {
+	if !l.tryStartSecondStage() {
+		return false
+	}
 	if l.release == nil && !l.awaitsRepeat && l.attempt >= wideAttempt {
 		l.awaitsRepeat = true
 		l.cancelWait = l.Router.Limiter.SubmitRepeat(func(release func()) {
@@ -169,7 +207,7 @@ func (l *lookup) acquireSlot() bool {
 			l.advanceSearches()
 		})
 	}
-	return l.isAdmitted && !l.awaitsRepeat
+	return !l.awaitsRepeat
 }
 
 func (l *lookup) advanceSearches() {
@@ -196,7 +234,9 @@ func (l *lookup) getPriority() flow.Priority {
 
 // recordService notes a read by a server of the key's region.
 func (l *lookup) recordService(reply *routing.Reply) {
-	l.endPreview()
+	if !l.isAdmitted && len(l.listProvingSearches()) == 0 { // its first stage needs another keyspace, and so a slot
+		l.endPreview()
+	}
 	if l.servedCount++; l.servedCount-l.slotServedCount == releaseCount && !l.Router.Limiter.IsOverloaded() {
 		l.releaseSlot()
 	}

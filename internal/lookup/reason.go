@@ -28,6 +28,8 @@ func (l *lookup) describeOutcome(outcome Outcome) string {
 		return fmt.Sprintf("the verified providers reached the limit of %d", count)
 	case l.isProven(proof.Exhaustive):
 		return "a record verified, and an absence quorum has no other" + l.describeSearches(true)
+	case l.secondStage == stageShed:
+		return "a record verified, and overload kept this peer from asking all replicas for others"
 	}
 	return "a record verified, and the wait for slow replicas ended" + l.describeSearches(false)
 }

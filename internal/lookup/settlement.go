@@ -98,11 +98,23 @@ func (l *lookup) markSettled(claim record.ClaimID) {
 	l.settledClaims[claim] = true
 }
 
-// settleBy takes a witness for each replica of one keyspace. It settles the claims that have a majority of them,
-// and at least F+1, which intersect every write quorum. It returns the result of tallyClaims.
+// getSettlementQuorum returns a majority of replicaCount, and at least F+1, which intersect every write quorum.
+func (l *lookup) getSettlementQuorum(replicaCount int) int {
+	return min(max(l.Router.Network.GetQuorums().GetSourceQuorum(), replicaCount/2+1), replicaCount)
+}
+
+func (s *directSearch) listWitnesses() []*claimWitness {
+	witnesses := make([]*claimWitness, len(s.replicas))
+	for index, state := range s.replicas {
+		witnesses[index] = &state.witness
+	}
+	return witnesses
+}
+
+// settleBy takes a witness for each replica of one keyspace, and settles the claims that have a quorum of them.
+// It returns the result of tallyClaims.
 func (l *lookup) settleBy(witnesses []*claimWitness) map[record.ClaimID]replicaMask {
-	quorum := min(max(l.Router.Network.GetQuorums().GetSourceQuorum(), len(witnesses)/2+1), len(witnesses))
-	masks := tallyClaims(witnesses)
+	quorum, masks := l.getSettlementQuorum(len(witnesses)), tallyClaims(witnesses)
 	for claim, mask := range masks {
 		if bits.OnesCount32(uint32(mask)) >= quorum {
 			l.markSettled(claim)
@@ -133,11 +145,7 @@ func (l *lookup) settleClaims() (isWaiting bool) {
 	var latest *directSearch
 	var tally map[record.ClaimID]replicaMask
 	for _, latest = range l.listSettlingSearches() {
-		witnesses := make([]*claimWitness, len(latest.replicas))
-		for index, state := range latest.replicas {
-			witnesses[index] = &state.witness
-		}
-		tally = l.settleBy(witnesses)
+		tally = l.settleBy(latest.listWitnesses())
 	}
 	unsettled := l.listUnsettledClaims()
 	if len(unsettled) == 0 || latest == nil || latest.scheme.Version() < l.getVersion() && !latest.checkPolicy() {

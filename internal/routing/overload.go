@@ -18,7 +18,7 @@ const (
 	minBackoffAge = time.Second
 )
 
-// overloadReport is a refusal that IsLasting.
+// overloadReport is a lasting threshold that refuses first reads.
 type overloadReport struct {
 	server      identity.PeerID
 	receiveTime time.Duration
@@ -32,8 +32,17 @@ func (reports *overloadReports) add(server identity.PeerID, now time.Duration) {
 	*reports = append(slices.Delete(others, 0, max(len(others)+1-quorum.MinHolderCount, 0)), overloadReport{server, now})
 }
 
-// IsOverloadConfirmed reports whether several servers have lately reported a lasting overload, and no query
-// since the first of those has had a prompt reply. One report is enough once no server has served a
+// updateOverloadReports follows a reply of server that has waited queueDelay.
+func (r *Router) updateOverloadReports(server identity.PeerID, threshold flow.Threshold, queueDelay time.Duration) {
+	if !threshold.RefusesFirstReads() && queueDelay < flow.PreviewDelay+flow.PromptDelay {
+		r.overloadReports = r.overloadReports[:0]
+	} else if threshold.RefusesFirstReads() && threshold.IsLasting() {
+		r.overloadReports.add(server, r.Uptime())
+	}
+}
+
+// IsOverloadConfirmed reports whether several servers have lately refused first reads in a lasting overload, and no reply
+// since has shown room for those. One report is enough once no server has served a
 // refusable query for flow.OverloadDelay, which a faulty one cannot cause: most others are too busy to refuse.
 func (r *Router) IsOverloadConfirmed() bool {
 	count := quorum.MinHolderCount
@@ -43,14 +52,14 @@ func (r *Router) IsOverloadConfirmed() bool {
 	if len(r.overloadReports) < count {
 		return false
 	}
-	firstTime := r.overloadReports[len(r.overloadReports)-count].receiveTime
-	return r.Uptime()-firstTime < overloadMemory && !r.HasPromptReplySince(firstTime)
+	return r.Uptime()-r.overloadReports[len(r.overloadReports)-count].receiveTime < overloadMemory
 }
 
 // recordRefusal follows a FailureBusy of server, whose threshold is 0 for a full queue or a rate limit.
 func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure) {
 	if failure.Threshold > 0 {
 		r.recordOverloadSign()
+		r.ServerLoad.AddSample(getLatencyKey(server), failure.Threshold, failure.IsLasting, r.Uptime())
 	}
 	if failure.IsLasting {
 		r.overloadReports.add(server.ID, r.Uptime())
@@ -59,6 +68,7 @@ func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure) 
 		r.postponeUpkeep()
 	}
 	r.Limiter.AddRefusal(failure.Threshold)
+	r.PreviewLimiter.AddRefusal(failure.Threshold)
 	r.upkeep.pacer.AddRefusal(r.Uptime())
 	r.endSilence(server)
 }

@@ -49,20 +49,22 @@ func measureCapacity(t *testing.T) (capacity float64) {
 
 func TestOverloadCostsOnlyTheExcess(t *testing.T) {
 	t.Parallel()
-	capacity, s := measureCapacity(t), loadOverloadScenario(t)
-	burst := s.Lookups[1]
-	if offered := s.Lookups[0].Rate + burst.Rate; offered < 2.5*capacity {
-		t.Fatalf("the scenario offers %g lookups/s, expected at least 2.5 times the capacity of %g", offered, capacity)
-	}
-	result, events := runScenario(t, s)
-	if len(result.MissedTargets) > 0 || result.Check.ViolationCount > 0 || countEvents(events, func(event history.Event) bool { return event.HoldStart != nil }) > 0 {
-		t.Errorf("expected recovery, no violation and no suspected split:\n%v", result)
-	}
-	counts := countDefinite(result, events, burst.From.Get(), burst.Until.Get())
-	for _, outcome := range []history.Outcome{history.Found, history.NotFound} {
-		rate := counts[outcome] / (burst.Until - burst.From).Get().Seconds()
-		if t.Logf("%s: %.0f/s of a capacity of %.0f/s", outcome, rate, capacity/2); rate < 0.8*capacity/2 {
-			t.Errorf("%.0f lookups/s ended %s, expected 80%% of half the capacity of %.0f/s:\n%v", rate, outcome, capacity, result.Check.Timeline)
+	capacity := measureCapacity(t)
+	// Half of the lookups are for stored content, and those go first. The shares are of the capacity.
+	for _, test := range []struct{ loadFactor, minFoundShare, minAbsentShare float64 }{{1.25, 0.6, 0.3}, {2.8, 0.8, 0}} {
+		s := loadOverloadScenario(t)
+		burst := &s.Lookups[1]
+		burst.Rate = test.loadFactor*capacity - s.Lookups[0].Rate
+		result, events := runScenario(t, s)
+		if len(result.MissedTargets) > 0 || result.Check.ViolationCount > 0 || countEvents(events, func(event history.Event) bool { return event.HoldStart != nil }) > 0 {
+			t.Errorf("expected recovery, no violation and no suspected split:\n%v", result)
+		}
+		counts := countDefinite(result, events, burst.From.Get(), burst.Until.Get())
+		for outcome, minShare := range map[history.Outcome]float64{history.Found: test.minFoundShare, history.NotFound: test.minAbsentShare} {
+			rate := counts[outcome] / (burst.Until - burst.From).Get().Seconds()
+			if t.Logf("%s: %.0f/s at %g times a capacity of %.0f/s", outcome, rate, test.loadFactor, capacity); rate < minShare*capacity {
+				t.Errorf("%.0f lookups/s ended %s, expected %g times the capacity of %.0f/s:\n%v", rate, outcome, minShare, capacity, result.Check.Timeline)
+			}
 		}
 	}
 }

@@ -1,0 +1,127 @@
+package lookup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+const settlementQuorum = keyspace.ReplicaCount/2 + 1
+
+// nameThreshold makes the replies of all servers to reads name the highest priority of band, which is odd and so lasting.
+func nameThreshold(n *simtest.Network, band flow.Band, isLasting bool) {
+	threshold := flow.Threshold(band.Highest)
+	if !isLasting {
+		threshold++
+	}
+	for _, server := range n.GetServers() {
+		editReadReplies(server, func(reply *wire.QueryReply) { reply.Threshold = threshold })
+	}
+}
+
+func newWarmNetwork(t *testing.T, contentCount int) (*simtest.Network, [][]byte) {
+	t.Helper()
+	n := simtest.NewNetwork(t, keyspace.ReplicaCount, 0, simtest.UseProductionLeases)
+	contents := n.Store(n.OldClient, contentCount)
+	n.ExpectAbsent(n.NewContents(3), n.OldClient)
+	n.Run(5 * time.Second)
+	return n, contents
+}
+
+func TestLastingOverloadShedsListsBeforeProofs(t *testing.T) {
+	n, contents := newWarmNetwork(t, 5)
+	for _, band := range []flow.Band{flow.ListBand, flow.ProofBand} {
+		nameThreshold(n, band, true)
+		for _, content := range contents {
+			n.Run(5 * time.Second) // as for an occasional client, no earlier threshold counts
+			if result := n.ExpectOutcome(n.OldClient, content, lookup.Found); !result.IsPartial || result.RequestCount != settlementQuorum {
+				t.Errorf("in %v, IsPartial is %t after %d requests, expected true after %d", band, result.IsPartial, result.RequestCount, settlementQuorum)
+			}
+		}
+		n.Run(5 * time.Second)
+		if band == flow.ListBand {
+			n.ExpectAbsent(n.NewContents(5), n.OldClient)
+		} else if result := n.ExpectOutcome(n.OldClient, n.NewContents(1)[0], lookup.Unavailable); result.RequestCount != 2 {
+			t.Errorf("the shed proof took %d requests, expected 2", result.RequestCount)
+		}
+	}
+}
+
+// The 9 nearest replicas have missed the withdrawal, or the others lack the entry and so show none in their pages.
+func TestShedListHasNoWithdrawnRecord(t *testing.T) {
+	n := newWithdrawalNetwork(t)
+	servers, staleCount := n.GetServers(), settlementQuorum-2
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if slices.ContainsFunc(servers[:staleCount], func(server *simulation.Node) bool { return from == server.Endpoint || to == server.Endpoint }) {
+			return time.Millisecond, true
+		}
+		return 20 * time.Millisecond, true
+	}
+	n.ExpectAbsent(n.NewContents(3), n.OldClient)
+	nameThreshold(n, flow.ProofBand, true)
+	for _, holderCount := range []int{len(servers), staleCount} {
+		content := n.NewContents(1)[0]
+		n.PlantWithdrawal(n.Plant(content, servers[:holderCount]), servers[staleCount:])
+		n.Run(5 * time.Second)
+		n.ExpectOutcome(n.OldClient, content, lookup.Unavailable, lookup.NotFound)
+	}
+}
+
+func TestBriefOverloadOnlyDelaysListsAndProofs(t *testing.T) {
+	n, contents := newWarmNetwork(t, 1)
+	nameThreshold(n, flow.ProofBand, false)
+	var results []lookup.Result
+	for _, content := range [][]byte{contents[0], n.NewContents(1)[0]} {
+		n.OldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { results = append(results, result) })
+	}
+	if n.Run(flow.OverloadDelay); len(results) > 0 {
+		t.Fatalf("got %+v during the overload, expected both lookups to wait", results)
+	}
+	for _, server := range n.GetServers() {
+		server.Host.SetHandler(server.Peer)
+	}
+	if n.Run(3 * time.Second); len(results) != 2 {
+		t.Fatalf("%d lookups have ended after the overload, expected 2", len(results))
+	}
+	for _, result := range results {
+		if result.Outcome == lookup.Unavailable || result.IsPartial || result.RequestCount > keyspace.ReplicaCount+1 {
+			t.Errorf("got %+v, expected a complete result after one read of each replica", result)
+		}
+	}
+}
+
+func TestLongTimeoutOutlastsShedListsAndProofs(t *testing.T) {
+	n, contents := newWarmNetwork(t, 1)
+	nameThreshold(n, flow.ProofBand, true)
+	for expected, content := range map[lookup.Outcome][]byte{lookup.Found: contents[0], lookup.NotFound: n.NewContents(1)[0]} {
+		if result := findWithOptions(n, n.OldClient, content, lookup.Options{Timeout: time.Minute}); result.Outcome != expected || result.IsPartial {
+			t.Errorf("got %+v, expected a complete %s", result, expected)
+		}
+	}
+}
+
+// A majority must still settle each claim, although so many replicas are silent that the others are asked late.
+func TestShedListWaitsForAMajorityOfTheReplicas(t *testing.T) {
+	n, contents := newWarmNetwork(t, 5)
+	nameThreshold(n, flow.ProofBand, true)
+	simtest.Crash(n.GetServers()[:n.Config.FaultCount]...)
+	for _, content := range contents {
+		result, replyCount := findWithOptions(n, n.OldClient, content, lookup.Options{IsTraced: true}), 0
+		for _, request := range result.Trace.Requests {
+			if request.ClaimCount > 0 {
+				replyCount++
+			}
+		}
+		if result.Outcome != lookup.Found || replyCount < settlementQuorum {
+			t.Errorf("got %s after %d replicas listed the claim, expected found after %d", result.Outcome, replyCount, settlementQuorum)
+		}
+	}
+}
