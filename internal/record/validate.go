@@ -22,15 +22,39 @@ type Validator struct {
 	MaxDeadline int64
 	// IsVerified, unless it is nil, is true only for a lease whose signature needs no check.
 	IsVerified func(*Lease) bool
+	// Deferred, unless it is nil, collects the signatures in place of their check. No result holds unless it then passes.
+	Deferred *SignatureBatch
 }
 
-// messageBuffers is the signed messages of one batch.
-type messageBuffers struct {
+// SignatureBatch is signatures that are checked together.
+type SignatureBatch struct {
 	messages  []identity.SignedMessage
 	preimages []byte
 }
 
-var messagePool = sync.Pool{New: func() any { return &messageBuffers{} }}
+var signatureBatchPool = sync.Pool{New: func() any { return &SignatureBatch{} }}
+
+// NewSignatureBatch returns an empty batch.
+func NewSignatureBatch() *SignatureBatch {
+	b, _ := signatureBatchPool.Get().(*SignatureBatch)
+	b.messages, b.preimages = b.messages[:0], b.preimages[:0]
+	return b
+}
+
+// add copies the preimage of message, and assumes that it is authentic.
+func (b *SignatureBatch) add(message identity.SignedMessage) bool {
+	start := len(b.preimages)
+	b.preimages = append(b.preimages, message.Preimage...)
+	message.Preimage = b.preimages[start:]
+	b.messages = append(b.messages, message)
+	return true
+}
+
+// Verify reports whether all signatures are valid, and ends the use of b.
+func (b *SignatureBatch) Verify() bool {
+	defer signatureBatchPool.Put(b)
+	return identity.VerifyBatch(b.messages)
+}
 
 // ErrExpiryTooLate marks an authentic lease that ends after MaxExpiry.
 var ErrExpiryTooLate = errors.New("lease expires later than the record lifetime allows; check the clocks")
@@ -61,17 +85,11 @@ func (v Validator) ValidateWithoutClaims(batch Batch) ([]Record, error) {
 
 // validateSelected checks the signatures of the claims whose index is selected.
 func (v Validator) validateSelected(batch Batch, isSelected func(index int) bool) (records []Record, defect error) {
-	buffers, _ := messagePool.Get().(*messageBuffers)
-	defer messagePool.Put(buffers)
-	buffers.messages, buffers.preimages = buffers.messages[:0], buffers.preimages[:0]
-	records, defect = v.filter(batch, isSelected, func(message identity.SignedMessage) bool {
-		start := len(buffers.preimages)
-		buffers.preimages = append(buffers.preimages, message.Preimage...)
-		message.Preimage = buffers.preimages[start:]
-		buffers.messages = append(buffers.messages, message)
-		return true
-	})
-	if identity.VerifyBatch(buffers.messages) {
+	if v.Deferred != nil {
+		return v.filter(batch, isSelected, v.Deferred.add)
+	}
+	signatures := NewSignatureBatch()
+	if records, defect = v.filter(batch, isSelected, signatures.add); signatures.Verify() {
 		return records, defect
 	}
 	return v.filter(batch, isSelected, identity.SignedMessage.Verify)

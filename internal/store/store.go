@@ -155,6 +155,8 @@ type Records interface {
 	// Expire removes the leases and entries that a read with cutoff would skip.
 	// It neither blocks Put for long nor removes what a concurrent Put renews.
 	Expire(cutoff int64) error
+	// EndBulkLoad says that many writes have ended and the machine has time. The store may start work that makes its reads faster.
+	EndBulkLoad()
 	// IsIndexPending reports, without blocking, whether the store is still reading its rows after a start. ReadPages,
 	// ScanOffsets, FindWithdrawals, the state and the filter work meanwhile. The other blocking methods wait, and PeekIndex returns false.
 	IsIndexPending() bool

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -26,8 +27,10 @@ type pendingWrite struct {
 	store.Write
 	// isBulk makes it background work.
 	isBulk bool
-	// prepare fills Write, and finish follows it. Both may block.
-	prepare, finish func()
+	// prepare fills Write. It may leave signatures to deferred, unless that is nil, and runs again if one of those is invalid.
+	prepare func(deferred *record.SignatureBatch)
+	// finish follows the write. Both may block.
+	finish func()
 	// start, which may be nil, and done run on the loop before and after those.
 	start, done func()
 }
@@ -84,9 +87,10 @@ func (h *WriteHandler) runWrites(writes ...*pendingWrite) {
 		}
 	}
 	offload(func() {
+		prepareWrites(writes)
 		prepared := make([]*store.Write, 0, len(writes))
 		for _, write := range writes {
-			if write.prepare(); len(write.Records)+len(write.FilterEntries) > 0 {
+			if len(write.Records)+len(write.FilterEntries) > 0 {
 				prepared = append(prepared, &write.Write)
 			}
 		}
@@ -99,4 +103,20 @@ func (h *WriteHandler) runWrites(writes ...*pendingWrite) {
 			write.done()
 		}
 	})
+}
+
+// prepareWrites checks the signatures of several writes at once, which takes two thirds of the time.
+func prepareWrites(writes []*pendingWrite) {
+	if len(writes) > 1 {
+		signatures := record.NewSignatureBatch()
+		for _, write := range writes {
+			write.prepare(signatures)
+		}
+		if signatures.Verify() {
+			return
+		}
+	}
+	for _, write := range writes {
+		write.prepare(nil)
+	}
 }

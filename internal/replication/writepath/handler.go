@@ -23,15 +23,16 @@ type WriteHandler struct {
 	// anonymousLoad measures the anonymous intents that wait for the store.
 	anonymousLoad int
 	// queuedLoad measures the Stores that wait for their admission.
-	queuedLoad int
-	sampler    claimSampler
-	group      writeGroup
-	groupTimer *host.Timer
+	queuedLoad            int
+	sampler               claimSampler
+	group                 writeGroup
+	bulkLoad              bulkLoad
+	groupTimer, loadTimer *host.Timer
 }
 
 // New returns the write handler of local.
 func New(local *replica.Replica, rebalancer Rebalancer) *WriteHandler {
 	h := &WriteHandler{Replica: local, rebalancer: rebalancer}
-	h.groupTimer = host.NewTimer(local.Router, h.startGroup)
+	h.groupTimer, h.loadTimer = host.NewTimer(local.Router, h.startGroup), host.NewTimer(local.Router, h.checkBulkLoad)
 	return h
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -40,7 +41,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 	}
 	snapshot, ownKeys, expiry := h.Member.NewSnapshot(), h.Member.GetKeys(), min(request.Expiry, h.Router.GetMaxDeadline())
 	isCountable, deadlines, reply := expiry == request.Expiry, h.NewDeadlines(), &wire.IntentReply{}
-	write.prepare = func() {
+	write.prepare = func(*record.SignatureBatch) {
 		write.FilterEntries = make([]keyfilter.Entry, 0, len(request.Fingerprints))
 		for _, fingerprint := range request.Fingerprints {
 			// Keys with one fingerprint can have different replicas if two node ids share its length.

@@ -31,6 +31,7 @@ func (s *claimSampler) validate(validator record.Validator, holder, provider ide
 	isFaulty := s.faultyProviders[provider]
 	s.mutex.Unlock()
 	if isFaulty {
+		validator.Deferred = nil // its signatures would fail the check of others
 		return validator.Validate(batch)
 	}
 	records, defect := validator.ValidateSample(batch, 1+len(batch.Entries)/entriesPerSample, record.GetOffset(holder.Position()))

@@ -105,13 +105,12 @@ func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func
 func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isProvider bool, onStart func(), send func(wire.Message)) {
 	if isProvider {
 		h.NoteBulkWork(len(request.Batch.Entries))
+		h.addToBulkLoad(len(request.Batch.Entries))
 	}
 	snapshot, validator := h.Member.NewSnapshot(), h.newValidator()
-	writer, validate := caller.ID, func(batch record.Batch) ([]record.Record, error) {
-		return h.sampler.validate(validator, h.Self, caller.ID, batch)
-	}
+	writer, copyValidator := caller.ID, replica.CopyValidator{}
 	if !isProvider {
-		writer, validate = store.RepairWriter, h.NewCopyValidator().ValidateCopies
+		writer, copyValidator = store.RepairWriter, h.NewCopyValidator()
 	}
 	deadlines := h.NewDeadlines()
 	var records []record.Record
@@ -119,10 +118,14 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	var withdrawals wire.Withdrawals
 	var defect, err error
 	write := &pendingWrite{Write: store.Write{Writer: writer}, isBulk: !isProvider || len(request.Batch.Entries) >= minBulkEntryCount, start: onStart}
-	write.prepare = func() {
-		if records, defect = validate(request.Batch); !isProvider {
+	write.prepare = func(deferred *record.SignatureBatch) {
+		if !isProvider {
+			records, defect = copyValidator.ValidateCopies(request.Batch)
 			write.Records = records
-		} else if defect == nil {
+			return
+		}
+		validator.Deferred, write.Records = deferred, nil
+		if records, defect = h.sampler.validate(validator, h.Self, caller.ID, request.Batch); defect == nil {
 			write.Records = selectTimelyRecords(records, deadlines)
 		}
 	}

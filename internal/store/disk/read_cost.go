@@ -1,6 +1,10 @@
 package disk
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // Writes are cheapest with many sorted runs in level 0, and reads with none. A store therefore merges
 // them once reads have spent as much on the additional runs as the merge takes. Whatever the
@@ -16,6 +20,8 @@ const (
 	mergedBytesPerCost = 128
 	// costCheckInterval is the seek cost between two readings of Pebble's metrics, which take about 50.
 	costCheckInterval = 4096
+	// minLoadedRunCount is the runs from which the end of a bulk load is worth a merge.
+	minLoadedRunCount = 3
 )
 
 // readCost is what the reads of a database have cost since its last full compaction.
@@ -33,8 +39,25 @@ func (d *database) addSeekCost(seekCost int) {
 	if metrics.Levels[0].Sublevels == 0 || metrics.ReadAmp() == 1 {
 		d.readCost.excess.Store(0)
 	} else if d.readCost.excess.Add(uncheckedCost*int64(metrics.ReadAmp()-1)) >= minMergeCost+metrics.Total().TablesSize/mergedBytesPerCost {
-		if d.readCost.excess.Store(0); d.mergeGate.hasSpaceFor(min(uint64(metrics.Total().TablesSize), maxMergeSize)) {
-			d.startReclaim(0)
-		}
+		d.startMerge(metrics)
 	}
+}
+
+// startMerge compacts the database in the background, if the disk has room.
+func (d *database) startMerge(metrics *pebble.Metrics) {
+	if d.readCost.excess.Store(0); d.mergeGate.hasSpaceFor(min(uint64(metrics.Total().TablesSize), maxMergeSize)) {
+		d.startReclaim(0)
+	}
+}
+
+// EndBulkLoad implements store.Records. A merge on idle cores costs nothing, and spares the first busy readers both the runs and the merge.
+func (r *Records) EndBulkLoad() {
+	_ = r.database.use(func(d *database) error { // the next write gets the error
+		return d.runTransaction(func() error {
+			if metrics := d.pebble.Metrics(); metrics.ReadAmp() >= minLoadedRunCount {
+				d.startMerge(metrics)
+			}
+			return nil
+		})
+	})
 }

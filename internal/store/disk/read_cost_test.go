@@ -43,3 +43,20 @@ func TestSortedRunsAreMergedOnlyOnceReadsHavePaidForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestEndOfABulkLoadMergesItsSortedRuns(t *testing.T) {
+	t.Parallel()
+	fileSystem := &sizedFS{FS: vfs.NewMem()}
+	fileSystem.availableSize.Store(1 << 30)
+	records := openTestRecords(t, fileSystem, store.Quota{})
+	defer records.Close()
+	for batchIndex, expectedRunCount := range []int{1, 2, 1, 2} {
+		storetest.RequireNoError(t, putBatch(records, 0, batchIndex))
+		storetest.RequireNoError(t, records.database.current.pebble.Flush())
+		records.EndBulkLoad()
+		waitUntilCompacted(records)
+		if count := records.database.current.pebble.Metrics().ReadAmp(); count != expectedRunCount {
+			t.Errorf("%d sorted runs after batch %d, expected %d", count, batchIndex, expectedRunCount)
+		}
+	}
+}

@@ -95,6 +95,9 @@ func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
 	}
 	for key, data := range scanLeaseRows(t.Reader, provider, lease.Serials[0].First) {
 		row, isIndexed := parseIndexedRow(t.Reader, key, data)
+		if _, lastSerial := parseLeaseKey(t.Reader, key); !isIndexed && lastSerial >= lease.getLastSerial() {
+			return false // a merge with one plain row costs less than another seek
+		}
 		return isIndexed && row.hasAllOf(lease) || hasSharedLease(t.Reader, provider, lease.digest)
 	}
 	return false

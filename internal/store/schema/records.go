@@ -67,6 +67,9 @@ func OpenUnindexedRecords(database kv.Database, quota store.Quota) (*Records, er
 // GetQuota implements store.Records.
 func (r *Records) GetQuota() store.Quota { return r.quota }
 
+// EndBulkLoad implements store.Records. Only a backend has such work.
+func (*Records) EndBulkLoad() {}
+
 // scanEntries visits the entries from the key lower to below upper that expire after cutoff.
 func (l *leaseReader) scanEntries(lower, upper []byte, cutoff int64, visit func(*entryID, *record.Lease, entryValue) bool) {
 	var id entryID

@@ -8,20 +8,26 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
 
+func addProviders(n *simtest.Network, count int) (providers []*simulation.Node) {
+	for range count {
+		providers = append(providers, n.AddPeer(config.RoleClient, simtest.OldVersion))
+	}
+	n.WaitUntilReady()
+	return providers
+}
+
 // announceInTurns has providerCount providers start callCount calls of 30 ids, 10 ms apart. It returns
 // one server's writes and syncs, and the longest time for which it has held a write.
 func announceInTurns(t *testing.T, providerCount, callCount int) (writeCount, syncCount int, maxHoldTime time.Duration) {
 	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionTimers)
-	var providers []*simulation.Node
-	for range providerCount {
-		providers = append(providers, n.AddPeer(config.RoleClient, simtest.OldVersion))
-	}
-	n.WaitUntilReady()
+	providers := addProviders(n, providerCount)
 	server := n.GetServers()[0]
 	server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 		arrivalTime := n.Elapsed()
@@ -59,5 +65,68 @@ func TestWritesOfManyProvidersShareSyncs(t *testing.T) {
 func TestWritesOfFewProvidersWaitForNoOthers(t *testing.T) {
 	if _, _, maxHoldTime := announceInTurns(t, 8, 100); maxHoldTime > wire.MaxGroupDelay/5 {
 		t.Errorf("a write took %v, expected only the time of its sync", maxHoldTime)
+	}
+}
+
+func TestForgedLeaseFailsOnlyItsOwnWriteOfAGroup(t *testing.T) {
+	const providerCount, idCount = 60, 30
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionTimers)
+	providers, server := addProviders(n, providerCount), n.GetServers()[0]
+	forger, otherCount := providers[providerCount-10].Key.ID(), 0
+	var forgerReply wire.Message
+	server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		if store, isStore := request.(*wire.Store); isStore && caller.ID == forger {
+			forged, lease := *store, *store.Batch.Leases[0]
+			lease.Signature[0] ^= 1
+			forged.Batch.Leases = []*record.Lease{&lease}
+			request = &forged
+		}
+		server.Peer.HandleRequest(caller, request, func(reply wire.Message) {
+			if _, isStore := request.(*wire.Store); isStore && caller.ID == forger {
+				forgerReply = reply
+			} else if _, isStored := reply.(*wire.StoreReply); isStored {
+				otherCount++
+			}
+			send(reply)
+		})
+	}))
+	for _, provider := range providers {
+		provider.Peer.Provide(n.NewContents(idCount), 0, func([]announce.Result, error) {})
+		n.Run(5 * time.Millisecond)
+	}
+	if !n.RunUntil(5*time.Second, func() bool { return forgerReply != nil && otherCount >= providerCount-1 }) {
+		t.Fatalf("the server has stored %d other requests, expected %d", otherCount, providerCount-1)
+	}
+	failure, _ := forgerReply.(*wire.Failure)
+	if count := server.Disk.Stores[simtest.OldVersion].GetCount(); failure == nil || failure.Reason != wire.FailureInvalid || count != (providerCount-1)*idCount {
+		t.Errorf("the forged request got %+v and the server has %d entries, expected a refusal and only those of the others", forgerReply, count)
+	}
+}
+
+// loadCountingRecords counts the calls of EndBulkLoad.
+type loadCountingRecords struct {
+	store.Records
+	loadCount int
+}
+
+func (r *loadCountingRecords) EndBulkLoad() { r.loadCount++ }
+
+func TestStoreLearnsOnceThatABulkLoadHasEnded(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionTimers)
+	holder := n.GetServers()[0].Peer.GetHolder(simtest.OldVersion)
+	records := &loadCountingRecords{Records: holder.Records}
+	holder.Records = records
+	for _, step := range []struct {
+		idCount, callCount int
+		pause              time.Duration
+		expectedCount      int
+	}{{1000, 1, 15 * time.Second, 0}, {16_000, 1, 0, 0}, {200, 10, time.Second, 0}, {1, 15, time.Second, 1}} {
+		for range step.callCount {
+			n.Store(n.OldClient, step.idCount)
+			n.Run(step.pause)
+		}
+		if records.loadCount != step.expectedCount {
+			t.Errorf("%d loads have ended after calls of %d ids, expected %d", records.loadCount, step.idCount, step.expectedCount)
+		}
 	}
 }
