@@ -28,7 +28,7 @@ func TestSelectionHasEachFingerprintOfItsKeys(t *testing.T) {
 	keys := keyspace.Prefix{}.Child(0).Child(1).Set().Union(partial.Set()).Subtract(all[2000].Fingerprint.GetPrefix().Set())
 	expected := slices.DeleteFunc(all, func(entry Entry) bool { return keys.Intersect(entry.Fingerprint.GetPrefix().Set()).IsEmpty() })
 	selection := Selection{Filter: table, Keys: keys}
-	if actual := selection.Compare([]Probe{{Part: Part{Range: Range{0, MaxFingerprint}}}}, MaxEntryCount).Entries; !slices.Equal(actual, expected) {
+	if actual := selection.Compare([]Probe{{Part: Part{Range: Range{0, MaxFingerprint}}}}, MaxEntryCount, true).Entries; !slices.Equal(actual, expected) {
 		t.Errorf("the selection has %d entries, expected %d", len(actual), len(expected))
 	}
 }
@@ -48,10 +48,10 @@ func TestComparisonLocatesEachLaterTime(t *testing.T) {
 		source.Add(raised)
 		remote, local := Selection{source, keyspace.FullSet(), 0, 7}, Selection{copied, keyspace.FullSet(), 0, 7}
 		whole := Range{0, MaxFingerprint}
-		if difference := remote.Compare([]Probe{{Part: local.ComputePart(whole)}}, MaxEntryCount); len(difference.Open) != 1 || len(difference.Entries) > 0 {
+		if difference := remote.Compare([]Probe{{Part: local.ComputePart(whole)}}, MaxEntryCount, true); len(difference.Open) != 1 || len(difference.Entries) > 0 {
 			t.Errorf("with %s a digest gets %+v, expected an open probe", name, difference)
 		}
-		if difference := remote.Compare([]Probe{local.NewSketchProbe(whole, 32)}, MaxEntryCount); len(difference.Open) > 0 || !slices.Equal(difference.Entries, Entries{raised}) {
+		if difference := remote.Compare([]Probe{local.NewSketchProbe(whole, 32)}, MaxEntryCount, true); len(difference.Open) > 0 || !slices.Equal(difference.Entries, Entries{raised}) {
 			t.Errorf("with %s a sketch gets %+v, expected only %v", name, difference, raised)
 		}
 	}
@@ -74,7 +74,7 @@ func TestComparisonSendsAnEntryThatIsRaisedMeanwhile(t *testing.T) {
 	fillTables(rand.New(rand.NewPCG(4, 4)), 1000, source.Table, copied)
 	source.Add(source.entry)
 	remote, local := Selection{source, keyspace.FullSet(), 0, 7}, Selection{copied, keyspace.FullSet(), 0, 7}
-	if entries := remote.Compare([]Probe{local.NewSketchProbe(Range{0, MaxFingerprint}, 32)}, MaxEntryCount).Entries; len(entries) != 1 || entries[0].Fingerprint != 9 {
+	if entries := remote.Compare([]Probe{local.NewSketchProbe(Range{0, MaxFingerprint}, 32)}, MaxEntryCount, true).Entries; len(entries) != 1 || entries[0].Fingerprint != 9 {
 		t.Errorf("the comparison sent %v, expected the entry of fingerprint 9", entries)
 	}
 }

@@ -15,6 +15,11 @@ const (
 	// maxResentCount is the entries of a range up to which the server sends them all if the counts differ by an eighth.
 	// A larger range is split first, unless the caller has under 1/minSplitShare: what it lacks is often contiguous.
 	maxResentCount, minSplitShare = 1 << 14, 8
+	// A Bloom filter pays for the difference from 1/bloomDifferenceShare of a range. For
+	// up to maxUnfilteredCount entries it saves less than the further request costs.
+	bloomDifferenceShare, maxUnfilteredCount = 24, 2048
+	// MaxOpenCount is more entries than a filter has.
+	MaxOpenCount = 1 << 30
 	// minPreallocatedCount is the entries from which a reply is likely to fill its page.
 	minPreallocatedCount = 2048
 )
@@ -41,17 +46,6 @@ func (s *Selection) listSymbols(bounds Range) *Symbols {
 	return all
 }
 
-// NewSketchProbe returns a probe with a sketch of about cellCount cells.
-func (s *Selection) NewSketchProbe(bounds Range, cellCount int) Probe {
-	symbols := s.listSymbols(bounds)
-	defer symbolsPool.Put(symbols)
-	part := Part{Range: bounds, Count: len(symbols.Values)}
-	for _, symbol := range symbols.Values {
-		part.Hash += symbol
-	}
-	return Probe{part, sketch.New(symbols.Values, cellCount)}
-}
-
 // OpenProbe is a probe that differs, but does not show how.
 type OpenProbe struct {
 	Index int
@@ -59,6 +53,8 @@ type OpenProbe struct {
 	DifferenceCount int
 	// Count is that of the server's own Part.
 	Count int
+	// BloomFilter has the server's symbols in the range, or is empty. The message codes it.
+	BloomFilter sketch.BloomFilter
 }
 
 // Code implements codec.Value.
@@ -78,7 +74,8 @@ type Difference struct {
 }
 
 // Compare returns the difference from probes, with at most maxCount entries, which must be positive.
-func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference) {
+// With acceptsBloomFilters, an open probe that differs widely gets one.
+func (s *Selection) Compare(probes []Probe, maxCount int, acceptsBloomFilters bool) (difference Difference) {
 	add := func(entry Entry) bool {
 		if len(difference.Entries) == minPreallocatedCount { // append would copy a full page five times
 			difference.Entries = slices.Grow(difference.Entries, maxCount-minPreallocatedCount)
@@ -91,8 +88,8 @@ func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference
 		if probe.Count > 0 {
 			own = s.ComputePart(probe.Range)
 		}
-		if differenceCount := s.visitNeeded(probe, own, add); differenceCount > 0 {
-			difference.Open = append(difference.Open, OpenProbe{index, differenceCount, own.Count})
+		if differenceCount, filter := s.visitNeeded(probe, own, acceptsBloomFilters, add); differenceCount > 0 {
+			difference.Open = append(difference.Open, OpenProbe{index, differenceCount, own.Count, filter})
 		}
 		if len(difference.Entries) == maxCount {
 			return difference
@@ -102,30 +99,39 @@ func (s *Selection) Compare(probes []Probe, maxCount int) (difference Difference
 	return difference
 }
 
+// LacksManyEntries reports whether a caller with callerCount entries in a range lacks too many of the server's for a sketch.
+func LacksManyEntries(callerCount, serverCount int) bool {
+	return serverCount-callerCount > serverCount/entriesPerDifference
+}
+
 // visitNeeded visits, in ascending order, at least the entries that the caller of probe lacks, until visit
 // returns false. If a further probe would find those at less cost, it returns the number of differences instead.
 // own is the local digest of the range, unless the caller has nothing there.
-func (s *Selection) visitNeeded(probe Probe, own Part, visit func(Entry) bool) (differenceCount int) {
+func (s *Selection) visitNeeded(probe Probe, own Part, acceptsBloomFilter bool, visit func(Entry) bool) (differenceCount int, filter sketch.BloomFilter) {
 	if probe.Count == 0 {
 		s.scan(probe.Range, visit)
-		return 0
+		return 0, nil
 	}
+	lacksMany, isSmall := LacksManyEntries(probe.Count, own.Count), own.Count <= maxResentCount
 	switch differenceCount = max(own.Count-probe.Count, probe.Count-own.Count, 1); {
 	case own == probe.Part || own.Count == 0:
-		return 0
-	case probe.Count <= max(MaxUnsplitCount, own.Count/minSplitShare) || own.Count <= maxResentCount && differenceCount > own.Count/entriesPerDifference:
+		return 0, nil
+	case probe.Count <= max(MaxUnsplitCount, own.Count/minSplitShare) || isSmall && (lacksMany || probe.Sketch == nil && differenceCount > own.Count/entriesPerDifference):
 		s.scan(probe.Range, visit)
-		return 0
-	case probe.Sketch == nil || own.Count > 2*MaxSketchedCount:
-		return differenceCount
+		return 0, nil
+	case probe.Sketch == nil || lacksMany || own.Count > sketch.MaxBloomSymbolCount:
+		return differenceCount, nil
 	}
 	symbols := s.listSymbols(probe.Range)
 	defer symbolsPool.Put(symbols)
-	switch difference, estimatedCount := probe.Sketch.Subtract(symbols.Values); {
-	case difference == nil && estimatedCount > own.Count/entriesPerDifference:
+	difference, estimatedCount := probe.Sketch.Subtract(symbols.Values)
+	switch differenceCount = max(differenceCount, estimatedCount); {
+	case difference == nil && acceptsBloomFilter && own.Count > maxUnfilteredCount && differenceCount-max(own.Count-probe.Count, 0)*3/2 > own.Count/bloomDifferenceShare:
+		return differenceCount, sketch.NewBloomFilter(symbols.Values)
+	case difference == nil && isSmall && (differenceCount > own.Count/entriesPerDifference || own.Count <= maxUnfilteredCount):
 		s.scan(probe.Range, visit)
 	case difference == nil:
-		return max(differenceCount, estimatedCount)
+		return differenceCount, nil
 	default:
 		// A write may raise a needed entry meanwhile, so it is found by its fingerprint and not by another scan.
 		for _, fingerprint := range symbols.listFingerprints(difference.LocalOnly) {
@@ -134,7 +140,7 @@ func (s *Selection) visitNeeded(probe Probe, own Part, visit func(Entry) bool) (
 			}
 		}
 	}
-	return 0
+	return 0, nil
 }
 
 // listFingerprints returns the distinct fingerprints of the selected values, in ascending order.

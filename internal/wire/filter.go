@@ -1,10 +1,13 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -13,6 +16,8 @@ const (
 	MaxFilterProbeCount = 1024
 	// MaxFilterLabelCount allows for the keys whose records have ended within the retention: two for each live one.
 	MaxFilterLabelCount = 3 * MaxGroupCount
+	// bloomFilterExtension is the number of PullFilter.AcceptsBloomFilters, and of the filters in its reply.
+	bloomFilterExtension = 2
 )
 
 // PullFilter asks a server for the entries of its key filter that differ from the caller's.
@@ -29,6 +34,8 @@ type PullFilter struct {
 	Probes []keyfilter.Probe
 	// MaxEntryCount limits the reply.
 	MaxEntryCount int
+	// AcceptsBloomFilters asks for keyfilter.OpenProbe.BloomFilter. Earlier releases ignore it.
+	AcceptsBloomFilters bool
 }
 
 // Code implements codec.Value.
@@ -40,6 +47,20 @@ func (m *PullFilter) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Probes, MaxFilterProbeCount)
 	codec.Uint(c, &m.MaxEntryCount)
+	var flag *Empty
+	if m.AcceptsBloomFilters {
+		flag = &Empty{}
+	}
+	if codec.Extension(c, bloomFilterExtension, &flag); c.IsDecoding() {
+		m.AcceptsBloomFilters = flag != nil
+	}
+}
+
+// bloomFilters has an element for each open probe.
+type bloomFilters []sketch.BloomFilter
+
+func (f *bloomFilters) Code(c *codec.Codec) {
+	codec.Slice(c, (*[]sketch.BloomFilter)(f), MaxFilterProbeCount)
 }
 
 // PullFilterReply answers a PullFilter.
@@ -63,6 +84,23 @@ func (m *PullFilterReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Difference.Open, MaxFilterProbeCount)
 	codec.Uint(c, &m.Difference.Last)
 	m.Pause.Code(c)
+	var filters *bloomFilters
+	open := m.Difference.Open
+	if slices.ContainsFunc(open, func(probe keyfilter.OpenProbe) bool { return len(probe.BloomFilter) > 0 }) {
+		filters = &bloomFilters{}
+		for _, probe := range open {
+			*filters = append(*filters, probe.BloomFilter)
+		}
+	}
+	switch codec.Extension(c, bloomFilterExtension, &filters); {
+	case !c.IsDecoding() || filters == nil:
+	case len(*filters) != len(open):
+		c.Fail("the reply has %d Bloom filters for %d open probes", len(*filters), len(open))
+	default:
+		for i := range open {
+			open[i].BloomFilter = (*filters)[i]
+		}
+	}
 }
 
 // FilterAnswer is what a server's key filter says about the keys of a read.

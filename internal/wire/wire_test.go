@@ -212,6 +212,12 @@ func removeExtensions(message Message) {
 	switch message := message.(type) {
 	case *Grant:
 		message.FilterSuspension = nil
+	case *PullFilter:
+		message.AcceptsBloomFilters = false
+	case *PullFilterReply:
+		for i := range message.Difference.Open {
+			message.Difference.Open[i].BloomFilter = nil
+		}
 	case *Store:
 		message.Admission = nil
 	case *Intent:

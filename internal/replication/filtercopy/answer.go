@@ -53,6 +53,8 @@ func (c *Copier) AnswerFilterPull(caller host.Caller, request *wire.PullFilter, 
 	if len(request.Probes) == 0 {
 		finish()
 	} else {
-		c.Budget.OffloadAnswer(func() { reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount) }, finish)
+		c.Budget.OffloadAnswer(func() {
+			reply.Difference = selection.Compare(request.Probes, request.MaxEntryCount, request.AcceptsBloomFilters)
+		}, finish)
 	}
 }

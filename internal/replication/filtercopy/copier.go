@@ -49,6 +49,8 @@ type Copier struct {
 	// newestGapEpoch and dueKeys are those of the due gaps at the latest ScheduleFilterCopy.
 	newestGapEpoch view.Epoch
 	dueKeys        keyspace.Set
+	// view is the server's at that time.
+	view *view.View
 	// progressTime is when a gap last became due, or coverage last grew.
 	progressTime time.Duration
 	running      []*pull
@@ -56,6 +58,7 @@ type Copier struct {
 	probed            map[identity.PeerID]bool
 	isFetchingHistory bool
 	streams           streamLocks
+	queue             pullQueue
 	// answerLoad is the requests of other servers in progress.
 	answerLoad int
 }
@@ -65,6 +68,7 @@ func New(local *replica.Replica, recovery Recovery) *Copier {
 	c := &Copier{Replica: local, recovery: recovery, probed: map[identity.PeerID]bool{}}
 	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
 	c.streams.timer = host.NewTimer(c.Router, func() { c.releaseLocks(nil) })
+	c.queue.timer = host.NewTimer(c.Router, c.startWaitingPulls)
 	return c
 }
 
@@ -84,8 +88,12 @@ func (c *Copier) ScheduleFilterCopy() {
 	for _, gap := range c.listDueGaps() {
 		c.newestGapEpoch, c.dueKeys = max(c.newestGapEpoch, gap.Epoch), c.dueKeys.Union(gap.Keys)
 	}
-	if c.newestGapEpoch > previousEpoch || !c.dueKeys.Subtract(previousKeys).IsEmpty() {
+	isNewGap := c.newestGapEpoch > previousEpoch || !c.dueKeys.Subtract(previousKeys).IsEmpty()
+	if isNewGap {
 		c.progressTime = c.Router.Uptime()
+	}
+	if v := c.Member.GetView(); isNewGap || v != c.view && !c.dueKeys.IsEmpty() { // an awaited replica may have returned
+		c.view = v
 		c.roundTimer.Schedule(c.Router.GetHedgeDelay()) // meanwhile the copy of the records brings the sources the view
 	}
 }
@@ -138,6 +146,7 @@ func (c *Copier) startRound() {
 			c.roundTimer.Schedule(2 * c.Router.GetHedgeDelay())
 		}
 		listed := c.listSources(gap)
+		c.sortSources(listed)
 		if scope == scopeFew {
 			listed = c.selectFewSources(gap, listed)
 		}
@@ -146,11 +155,15 @@ func (c *Copier) startRound() {
 	if len(c.evidence.sources) > 0 || len(sources)+len(c.running) < quorum.FilterSourceQuorum && !c.recovery.IsFetchingHistory() { // else the present replicas may suffice
 		c.fetchHistory()
 	}
+	isPulling := slices.ContainsFunc(c.running, (*pull).isResponsive) // those pulls may close the gaps
 	for _, source := range sources {
-		if c.isPulled(source, gaps) {
+		id, keys := source.Endpoint.ID, c.selectUnpulledKeys(source, gaps)
+		switch {
+		case c.isBackedOff(id) && (keys.IsEmpty() || c.Member.GetView().FindMember(id) == nil):
+		case !keys.IsEmpty():
+			c.queuePull(source.Endpoint, keys, scope)
+		case !isPulling || scope == scopeFew:
 			c.repeatPull(source, scope)
-		} else {
-			c.startPull(source.Endpoint, source.Keys, scope, func(error) {})
 		}
 	}
 }

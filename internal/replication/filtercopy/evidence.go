@@ -69,6 +69,8 @@ type evidence struct {
 	combinable []*source
 	// checkedGaps has the gaps to which these sources and views add nothing, and the server's view at that time.
 	checkedGaps map[coverage.Gap]*view.View
+	// backoffs has the servers whose latest calls have brought nothing.
+	backoffs map[identity.PeerID]backoff
 }
 
 func (e *evidence) findSource(id identity.PeerID) *source {
@@ -88,6 +90,7 @@ func (e *evidence) countPulls(id identity.PeerID) int {
 // addPull records a pull that has the entries of pulled from the server id, which has reported state.
 func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled coverage.Map) {
 	e.combinable, e.checkedGaps = nil, nil
+	delete(e.backoffs, id)
 	s := e.findSource(id)
 	if s == nil {
 		s = &source{id: id, pulledDisk: pulledDisk{incarnation: state.Incarnation}}

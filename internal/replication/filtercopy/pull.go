@@ -25,14 +25,12 @@ const (
 	minPageSize, maxPageSize = 256, keyfilter.MaxEntryCount
 	// maxMergeCount bounds how long a page delays the other writes of the store.
 	maxMergeCount = 8192
-	// maxRangeCount is the pending ranges of one request, each of which becomes up to 16 parts.
-	maxRangeCount = wire.MaxFilterProbeCount / 16
+	// maxRangeCount is the pending ranges up to which a pull is no stream.
+	maxRangeCount = 64
 	// maxSparseCount is the estimated differences up to which a pull is no stream.
 	maxSparseCount = 2048
 	// maxRequestCellCount is about 400 kB.
 	maxRequestCellCount = 8 * sketch.MaxCellCount
-	// maxSketchCount is the sketches of one range after which it is split.
-	maxSketchCount = 3
 	// maxRoundCount ends a pull from a server that makes up entries.
 	maxRoundCount = 1 << 14
 	// maxRetryCount bounds the consecutive failures after which a pull repeats a request.
@@ -45,57 +43,6 @@ const (
 // Its first stream compares those entries first, since sending them all costs less than a sketch of the whole.
 var recentShares = [...]time.Duration{256, 64, 16, 4}
 
-// pendingRange is a range whose difference is not known yet.
-type pendingRange struct {
-	keyfilter.Part
-	// differenceCount is the server's estimate, or 0 if it has not compared the range.
-	differenceCount int
-	// surplus is by how much the local count exceeded the server's then.
-	surplus     int
-	sketchCount int
-	// isStreamed marks the rest of a range of which the server sends every entry, so that it needs no digest.
-	isStreamed bool
-}
-
-// getCellCount returns the size of the range's next sketch, or 0 if it needs a digest or a split.
-// It is twice the estimate, since writes change the difference between two requests.
-func (r *pendingRange) getCellCount() int {
-	cellCount := sketch.GetCellCount(r.Count, min(r.differenceCount, r.Count)<<max(r.sketchCount, 1)+sketch.MinCellCount)
-	if r.differenceCount == 0 || r.Count > keyfilter.MaxSketchedCount || cellCount > sketch.MaxCellCount || r.sketchCount == maxSketchCount {
-		return 0
-	}
-	return cellCount
-}
-
-// round is one request. sketchCounts has the sketches so far of each probe's range.
-type round struct {
-	probes       []keyfilter.Probe
-	sketchCounts []int
-	cellCount    int
-}
-
-// newRound describes ranges. It blocks.
-func newRound(local *keyfilter.Selection, ranges []pendingRange) (r round) {
-	for _, pending := range ranges {
-		var parts []keyfilter.Part
-		switch cellCount := pending.getCellCount(); {
-		case cellCount > 0:
-			r.probes, r.sketchCounts = append(r.probes, local.NewSketchProbe(pending.Range, cellCount)), append(r.sketchCounts, pending.sketchCount+1)
-			r.cellCount += cellCount
-		case pending.isStreamed:
-			parts = append(parts, keyfilter.Part{Range: pending.Range})
-		case pending.differenceCount > 0:
-			parts = local.AppendSplit(nil, pending.Part)
-		default:
-			parts = append(parts, local.ComputePart(pending.Range))
-		}
-		for _, part := range parts {
-			r.probes, r.sketchCounts = append(r.probes, keyfilter.Probe{Part: part}), append(r.sketchCounts, 0)
-		}
-	}
-	return r
-}
-
 // pull makes the entries of one server's filter durable here.
 type pull struct {
 	*Copier
@@ -103,6 +50,8 @@ type pull struct {
 	// keys is those of the whole pull, and local.Keys those of its present pass.
 	keys  keyspace.Set
 	scope scope
+	// isForGaps means that the pull ends once keys have no gap.
+	isForGaps bool
 	// requestTime is the uptime of the request in flight, or 0.
 	requestTime time.Duration
 	startTime   time.Duration
@@ -127,6 +76,8 @@ type pull struct {
 	pageSize      int
 	// maxCellCount ends a request. It grows while the replies are fast.
 	maxCellCount int
+	// releaseCount is that of the stream locks at the start of the pass.
+	releaseCount int
 	roundCount   int
 	retryCount   int
 }
@@ -145,15 +96,16 @@ const (
 
 // PullFilter merges the entries and deadlines that server has for keys, and counts it as a source if it is fenced and its disk is accepted.
 func (c *Copier) PullFilter(server identity.Endpoint, keys keyspace.Set, done func(error)) {
-	c.startPull(server, keys, scopeAll, done)
-}
-
-func (c *Copier) startPull(server identity.Endpoint, keys keyspace.Set, scope scope, done func(error)) {
-	v := c.Member.GetView()
-	if v == nil {
+	if c.Member.GetView() == nil {
 		done(errors.New("this server has no view"))
 		return
 	}
+	c.newPull(server, keys, scopeAll, done).startPass(c.Router.GetRetentionCutoff())
+}
+
+// newPull returns a pull that counts as running. The server must have a view.
+func (c *Copier) newPull(server identity.Endpoint, keys keyspace.Set, scope scope, done func(error)) *pull {
+	v := c.Member.GetView()
 	p := &pull{Copier: c, server: server, keys: keys, scope: scope, startTime: c.Router.Uptime(), view: v, done: done, pageSize: minPageSize, maxCellCount: sketch.MaxCellCount, pulled: coverage.Map{}.Add(keys, coverage.Interval{Last: v.Epoch - 1})}
 	if floor, _ := c.Member.GetFilterFloor(); floor > v.Epoch && floor <= c.Member.GetKnownEpoch() && c.getRestartWait() <= 0 {
 		p.pulled = p.pulled.Add(keys.Intersect(c.Member.GetKeys()), coverage.Interval{Last: floor - 1})
@@ -163,43 +115,59 @@ func (c *Copier) startPull(server identity.Endpoint, keys keyspace.Set, scope sc
 		p.credential = c.GetCredential(nil)
 	}
 	c.running = append(c.running, p)
-	p.startPass(c.Router.GetRetentionCutoff())
+	return p
+}
+
+// restrictKeys limits a pull that has one pass to keys, and reports whether any remain.
+func (p *pull) restrictKeys(keys keyspace.Set) bool {
+	p.keys = p.keys.Intersect(keys)
+	p.local.Keys, p.pulled = p.keys, p.pulled.Restrict(p.keys)
+	return !p.keys.IsEmpty()
 }
 
 func (p *pull) startPass(cutoff int64) {
+	p.releaseCount = p.streams.releaseCount
 	p.local.Cutoff, p.pending = cutoff, []pendingRange{{Part: keyfilter.Part{Range: keyfilter.NewRange(p.local.Keys.GetEnclosingPrefix())}}}
 	p.sendNextRound()
 }
 
 // startStream goes on with the keys that no other pull streams, and leaves the others for later.
-// It compares them again, since another stream may have ended meanwhile.
-func (p *pull) startStream() {
-	if p.scope == scopeFew && p.source != nil && p.local.Keys == p.keys && !p.dropUncopiedKeys() {
-		p.finish(nil)
-		return
-	}
-	lockedKeys := p.lockKeys(p, p.local.Keys)
-	if p.stage, p.local.Keys, p.remainingKeys = stageStream, lockedKeys, p.local.Keys.Subtract(lockedKeys); lockedKeys.IsEmpty() {
+// It compares them again if they are fewer, or another stream has ended meanwhile.
+func (p *pull) startStream(reply *wire.PullFilterReply) {
+	comparedKeys := p.local.Keys
+	// Keys that no source has streamed yet go first. Their entries cost far less in a stream than in sketches.
+	lockedKeys := p.lockKeys(p, cmp.Or(p.local.Keys.Subtract(p.streams.streamedKeys), p.local.Keys))
+	switch p.stage, p.local.Keys, p.remainingKeys = stageStream, lockedKeys, p.local.Keys.Subtract(lockedKeys); {
+	case lockedKeys.IsEmpty():
 		p.waitForLocks(p)
-	} else {
+	case lockedKeys == comparedKeys && p.releaseCount == p.streams.releaseCount:
+		p.advance(reply)
+	default:
 		p.startPass(p.local.Cutoff)
 	}
 }
 
-// dropUncopiedKeys leaves the keys that the server has yet to copy to other sources, and reports whether any remain.
+// dropUncopiedKeys leaves the keys that the server has yet to copy to other sources, and reports whether there were any.
 func (p *pull) dropUncopiedKeys() bool {
-	if keys := p.selectOlderKeys(p.keys, p.source.Coverage); keys != p.keys {
-		if p.keys, p.local.Keys, p.pulled = keys, keys, p.pulled.Restrict(keys); p.evidence.countPulls(p.server.ID) == 0 {
-			p.roundTimer.Schedule(p.Router.GetHedgeDelay())
-		}
+	if p.scope != scopeFew || p.source == nil {
+		return false
 	}
-	return !p.keys.IsEmpty()
+	keys := p.selectOlderKeys(p.keys, p.source)
+	if keys == p.keys {
+		return false
+	}
+	if p.restrictKeys(keys); p.evidence.countPulls(p.server.ID) == 0 {
+		p.roundTimer.Schedule(p.Router.GetHedgeDelay())
+	}
+	return true
 }
 
 // isPromising reports whether no further source is needed in place of this one. Overload makes a pull slow, and more pulls slower.
-func (p *pull) isPromising() bool {
+func (p *pull) isPromising() bool { return p.scope == scopeFew && p.isResponsive() }
+
+func (p *pull) isResponsive() bool {
 	now, timeout := p.Router.Uptime(), p.Router.Network.RequestTimeout
-	return p.scope == scopeFew && now-p.startTime < maxLockTimeoutCount*timeout && (p.requestTime == 0 || now-p.requestTime < timeout/2)
+	return now-p.startTime < maxLockTimeoutCount*timeout && (p.requestTime == 0 || now-p.requestTime < timeout/2)
 }
 
 func (p *pull) compareRemainingKeys() {
@@ -207,15 +175,24 @@ func (p *pull) compareRemainingKeys() {
 	p.startPass(p.local.Cutoff)
 }
 
-// startRecentPasses precedes the present pass with those of recentShares.
+// startRecentPasses precedes the present pass with those of recentShares that have under half of the local entries.
 func (p *pull) startRecentPasses() {
-	retention, cutoffs := p.Router.Network.GetRetention(), []int64{}
-	for _, share := range recentShares {
-		cutoffs = append(cutoffs, p.Router.Now().Add(retention-retention/share).UnixMilli())
-	}
-	cutoffs = append(cutoffs, p.local.Cutoff)
-	p.stage, p.laterCutoffs = stageRecent, cutoffs[1:]
-	p.startPass(cutoffs[0])
+	now, retention, local := p.Router.Now(), p.Router.Network.GetRetention(), p.local
+	var cutoffs []int64
+	p.Budget.Offload(replica.ClassCopy, func() {
+		bounds := keyfilter.NewRange(local.Keys.GetEnclosingPrefix())
+		totalCount := local.ComputePart(bounds).Count
+		for _, share := range recentShares {
+			if local.Cutoff = now.Add(retention - retention/share).UnixMilli(); 2*local.ComputePart(bounds).Count > totalCount {
+				break
+			}
+			cutoffs = append(cutoffs, local.Cutoff)
+		}
+	}, func() {
+		cutoffs = append(cutoffs, p.local.Cutoff)
+		p.stage, p.laterCutoffs = stageRecent, cutoffs[1:]
+		p.startPass(cutoffs[0])
+	})
 }
 
 func (p *pull) finish(err error) {
@@ -227,33 +204,42 @@ func (p *pull) finish(err error) {
 		p.evidence.addPull(p.server.ID, p.source, p.pulled)
 		p.checkTimer.Schedule(p.Router.GetHedgeDelay() / 4)
 	}
+	if err != nil && p.received == nil {
+		p.evidence.backOff(p.server.ID, p.Router.Uptime())
+	}
 	p.releaseLocks(p)
+	p.advanceQueue(p)
 	p.done(err)
 }
 
 func (p *pull) sendNextRound() {
+	if p.isForGaps && p.keys.Intersect(p.Member.GetFilterGapKeys()).IsEmpty() {
+		p.source = nil
+		p.finish(nil)
+		return
+	}
 	if p.roundCount++; p.roundCount > maxRoundCount {
 		p.finish(fmt.Errorf("the server still has more entries after %d requests", maxRoundCount))
 		return
 	}
-	count := 0
-	for cellCount := 0; count < min(len(p.pending), maxRangeCount) && cellCount < p.maxCellCount; count++ {
-		cellCount += p.pending[count].getCellCount()
-	}
-	ranges, local := p.pending[:count], p.local
-	p.pending = p.pending[count:]
+	local, pending, maxCellCount := p.local, p.pending, p.maxCellCount
 	var r round
 	offload := p.Budget.Offload
 	if p.roundCount == 1 {
 		offload = p.Budget.OffloadFirst
 	}
-	offload(replica.ClassCopy, func() { r = newRound(&local, ranges) }, func() { p.send(r) })
+	offload(replica.ClassCopy, func() { r, pending = newRound(&local, pending, maxCellCount) }, func() {
+		p.pending = pending
+		p.send(r)
+	})
 }
 
 func (p *pull) send(r round) {
 	request := &wire.PullFilter{
 		Context: p.Router.Directory.NewContext(p.Version, p.view, p.received), Credential: p.credential,
-		Keys: p.local.Keys, Cutoff: p.local.Cutoff, Salt: p.local.Salt, Probes: r.probes, MaxEntryCount: p.pageSize,
+		Keys: p.local.Keys, Cutoff: p.local.Cutoff, Salt: p.local.Salt, Probes: r.probes,
+		AcceptsBloomFilters: p.roundCount > 1 || len(p.evidence.sources) > 0, // the passes of recentShares may cost less
+		MaxEntryCount:       min(max(p.pageSize, r.cellCount), maxPageSize),  // so that no sketch must be sent again
 	}
 	if p.roundCount > 1 {
 		request.Context.View = nil // a server of another region never names its epoch
@@ -276,18 +262,18 @@ func (p *pull) send(r round) {
 		case p.roundCount == 1:
 			p.source, err = reply.Source, checkCoverage(request.Keys, reply.Source.Coverage)
 		}
-		if err = cmp.Or(err, p.addPending(r, &reply.Difference)); err != nil {
+		if err = cmp.Or(err, p.addPending(r, &reply.Difference, request.MaxEntryCount)); err != nil {
 			p.finish(err)
 			return
 		}
 		if p.roundCount == 1 {
 			p.pageSize = maxSparseCount
-		} else if p.renewLock(p); p.stage != stageSparse && len(reply.Difference.Entries) == p.pageSize && p.Router.Uptime()-sendTime < timeout/4 {
+		} else if p.renewLock(p); p.stage != stageSparse && len(reply.Difference.Entries) == request.MaxEntryCount && p.Router.Uptime()-sendTime < timeout/4 {
 			p.pageSize = min(4*p.pageSize, maxPageSize)
 		}
 		if duration := p.Router.Uptime() - sendTime; duration > timeout/2 {
 			p.maxCellCount = max(p.maxCellCount/2, sketch.MaxCellCount)
-		} else if duration < timeout/4 && r.cellCount >= p.maxCellCount {
+		} else if duration < timeout/4 && r.isFull {
 			p.maxCellCount = min(2*p.maxCellCount, maxRequestCellCount)
 		}
 		if limit := p.NewCopyValidator().MaxDeadline + (p.Router.Network.GetDeadlineMargin() + time.Second).Milliseconds(); limitTimes(reply, limit) {
@@ -329,52 +315,30 @@ func (p *pull) handleFailure(r round, err error) {
 }
 
 // addPending puts what difference leaves open of r before the other pending ranges.
-func (p *pull) addPending(r round, difference *keyfilter.Difference) error {
-	if difference.Last < r.probes[0].First || len(difference.Entries) > p.pageSize {
-		return fmt.Errorf("the reply has %d entries up to %#x, expected at most %d from %#x", len(difference.Entries), difference.Last, p.pageSize, r.probes[0].First)
+func (p *pull) addPending(r round, difference *keyfilter.Difference, maxEntryCount int) error {
+	if difference.Last < r.probes[0].First || len(difference.Entries) > maxEntryCount {
+		return fmt.Errorf("the reply has %d entries up to %#x, expected at most %d from %#x", len(difference.Entries), difference.Last, maxEntryCount, r.probes[0].First)
 	}
-	var added []pendingRange
-	open := difference.Open
-	for index, probe := range r.probes {
-		switch isOpen := len(open) > 0 && open[0].Index == index; {
-		case isOpen && probe.Count <= keyfilter.MaxUnsplitCount:
-			return fmt.Errorf("the reply leaves a range of %d entries open, expected more than %d", probe.Count, keyfilter.MaxUnsplitCount)
-		case isOpen:
-			added, open = append(added, pendingRange{Part: probe.Part, differenceCount: min(max(open[0].DifferenceCount, 1), probe.Count), surplus: probe.Count - min(open[0].Count, probe.Count), sketchCount: r.sketchCounts[index]}), open[1:]
-		case probe.Last > difference.Last:
-			isStreamed := probe.First <= difference.Last && probe.Sketch == nil
-			probe.First = max(probe.First, difference.Last+1)
-			added = append(added, pendingRange{Part: probe.Part, isStreamed: isStreamed})
-		}
-	}
-	if len(open) > 0 {
-		return fmt.Errorf("the reply leaves probe %d of %d open, out of order", open[0].Index, len(r.probes))
-	}
-	p.pending = append(added, p.pending...)
-	return nil
+	unsettled, err := r.listUnsettledRanges(difference)
+	p.pending = append(unsettled, p.pending...)
+	return err
 }
 
 // isDense reports whether this server may lack so many entries of the pending ranges that other sources would send the same.
 func (p *pull) isDense() bool {
 	differenceCount, rangeCount := 0, 0
 	for _, pending := range p.pending {
-		if 2*pending.surplus <= pending.differenceCount {
-			differenceCount, rangeCount = differenceCount+pending.differenceCount, rangeCount+1
+		if pending.open.DifferenceCount > 0 && len(pending.open.BloomFilter) == 0 && 2*pending.getSurplus() <= pending.open.DifferenceCount {
+			differenceCount, rangeCount = differenceCount+pending.open.DifferenceCount, rangeCount+1
 		}
 	}
 	return differenceCount > maxSparseCount || rangeCount > maxRangeCount
 }
 
-// isNeedlessLaggard reports whether the first reply shows a server that lacks many entries, and for which another may stand in.
-// A sketch costs as much for those entries as for the ones that it brings.
-func (p *pull) isNeedlessLaggard() bool {
-	return p.roundCount == 1 && p.scope == scopeFew && p.source != nil && p.pending[0].surplus > maxSparseCount && p.evidence.countPulls(p.server.ID) == 0
-}
-
 // isFirstLargeComparison reports whether the first digest of many entries has differed before any pull has ended. Refreshed
 // deadlines change no count, so every source would scan several times only to find that the difference is dense.
 func (p *pull) isFirstLargeComparison() bool {
-	return p.roundCount == 1 && len(p.evidence.sources) == 0 && p.pending[0].Count > keyfilter.MaxSketchedCount && p.pending[0].surplus <= maxSparseCount
+	return p.roundCount == 1 && len(p.evidence.sources) == 0 && p.pending[0].Count > keyfilter.MaxSketchedCount && p.pending[0].getSurplus() <= maxSparseCount
 }
 
 // hasMostEntries reports whether this server lacks less than a quarter of the entries of the pending ranges.
@@ -384,7 +348,7 @@ func (p *pull) hasMostEntries() bool {
 		if pending.isStreamed {
 			return false
 		}
-		surplus += pending.Count - 3*pending.differenceCount
+		surplus += pending.Count - 3*pending.open.DifferenceCount
 	}
 	return surplus > 0
 }
@@ -411,6 +375,12 @@ func (c *Copier) absorbReply(reply *wire.PullFilterReply) {
 func (p *pull) mergePage(reply *wire.PullFilterReply) {
 	filter, entries := p.Records.GetFilter(), reply.Difference.Entries
 	next := func() { p.advance(reply) }
+	if len(entries) <= maxSparseCount { // a write would wait for the budget and the disk even if it changes nothing
+		entries = slices.DeleteFunc(slices.Clone(entries), func(entry keyfilter.Entry) bool {
+			stored := filter.Get(entry.Fingerprint)
+			return stored.Merge(entry) == stored
+		})
+	}
 	if len(entries) == 0 {
 		next()
 		return
@@ -440,12 +410,14 @@ func (p *pull) advance(reply *wire.PullFilterReply) {
 		p.waitForLocks(p)
 	case len(p.pending) == 0:
 		p.finish(nil)
-	case p.isNeedlessLaggard():
-		p.pulled = nil
-		p.roundTimer.Schedule(p.Router.GetHedgeDelay())
-		p.finish(nil)
+	case p.roundCount == 1 && p.dropUncopiedKeys():
+		if p.keys.IsEmpty() {
+			p.finish(nil)
+		} else {
+			p.startPass(p.local.Cutoff)
+		}
 	case p.stage == stageSparse && (isTruncated || p.isDense() || p.isFirstLargeComparison()):
-		p.startStream()
+		p.startStream(reply)
 	case p.stage == stageStream && len(p.evidence.sources) == 0 && p.isDense() && p.hasMostEntries():
 		p.startRecentPasses()
 	case isTruncated:

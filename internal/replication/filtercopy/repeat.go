@@ -1,23 +1,45 @@
 package filtercopy
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// isPulled reports whether earlier pulls have brought all that neighbor had for gaps.
-func (c *Copier) isPulled(neighbor replica.Neighbor, gaps []coverage.Gap) bool {
+// backoff is the uptimes of the first and the latest call to a server that have brought nothing.
+type backoff struct{ firstTime, lastTime time.Duration }
+
+func (e *evidence) backOff(id identity.PeerID, now time.Duration) {
+	if e.backoffs == nil {
+		e.backoffs = map[identity.PeerID]backoff{}
+	}
+	e.backoffs[id] = backoff{cmp.Or(e.backoffs[id].firstTime, now), now}
+}
+
+// isBackedOff reports whether a round must omit the server id. Under churn, new gaps
+// keep the rounds frequent, while one that awaits a lost replica can last for days.
+func (c *Copier) isBackedOff(id identity.PeerID) bool {
+	b, exists := c.evidence.backoffs[id]
+	return exists && c.Router.Uptime() < b.lastTime+min((b.lastTime-b.firstTime)/2, c.Router.Network.RepairInterval)
+}
+
+// selectUnpulledKeys returns the keys of neighbor in which earlier pulls have not brought all that it had for gaps.
+func (c *Copier) selectUnpulledKeys(neighbor replica.Neighbor, gaps []coverage.Gap) (keys keyspace.Set) {
 	s := c.evidence.findSource(neighbor.Endpoint.ID)
-	return s != nil && !slices.ContainsFunc(gaps, func(gap coverage.Gap) bool {
-		return !gap.Keys.Intersect(neighbor.Keys).Subtract(s.pulled.GetKeys(coverage.Interval{Last: gap.Epoch})).IsEmpty()
-	})
+	if s == nil {
+		return neighbor.Keys
+	}
+	for _, gap := range gaps {
+		keys = keys.Union(gap.Keys.Intersect(neighbor.Keys).Subtract(s.pulled.GetKeys(coverage.Interval{Last: gap.Epoch})))
+	}
+	return keys
 }
 
 // repeatPull pulls again only from a server that has another disk, or has gained the coverage of a gap.
@@ -31,7 +53,7 @@ func (c *Copier) repeatPull(neighbor replica.Neighbor, scope scope) {
 		if s != nil {
 			s.pullCount++
 		}
-		if state == nil || !c.Member.CanCopy() {
+		if c.evidence.backOff(id, c.Router.Uptime()); state == nil || !c.Member.CanCopy() {
 			return
 		}
 		var keys keyspace.Set
@@ -45,7 +67,7 @@ func (c *Copier) repeatPull(neighbor replica.Neighbor, scope scope) {
 			keys = keys.Union(gap.Keys.Intersect(neighbor.Keys))
 		}
 		if !keys.IsEmpty() {
-			c.startPull(neighbor.Endpoint, keys, scope, func(error) {})
+			c.queuePull(neighbor.Endpoint, keys, scope)
 		}
 	})
 }

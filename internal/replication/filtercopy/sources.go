@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // spareSourceCount is the sources beyond Q that an early round asks for each key.
@@ -42,18 +43,18 @@ func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
 	})
 }
 
-// selectOlderKeys returns the keys in which covered has the oldest epoch that this server lacks. A server
-// without it has yet to copy too, so its entries differ widely from those of every other source.
-func (c *Copier) selectOlderKeys(keys keyspace.Set, covered coverage.Map) keyspace.Set {
+// selectOlderKeys returns the keys in which source covers the oldest epoch that this server lacks, or has restarted
+// since. Any other has yet to copy too, so its entries differ widely from those of every other source.
+func (c *Copier) selectOlderKeys(keys keyspace.Set, source *wire.Source) keyspace.Set {
 	own := c.Member.NewFilterSource(keys, 0)
 	if own == nil {
 		return keys
 	}
 	for _, cell := range own.Coverage {
-		if oldest := cell.Epochs[0]; len(cell.Epochs) > 1 && oldest.First == 0 {
-			keys = keys.Subtract(cell.Keys.Subtract(covered.GetKeys(coverage.Interval{Last: oldest.Last + 1})))
+		if oldest := cell.Epochs[0]; len(cell.Epochs) > 1 && oldest.First == 0 && source.Floor <= oldest.Last {
+			keys = keys.Subtract(cell.Keys.Subtract(source.Coverage.GetKeys(coverage.Interval{Last: oldest.Last + 1})))
 		} else if oldest.First > 0 {
-			keys = keys.Subtract(cell.Keys.Subtract(covered.GetKeys(coverage.Interval{})))
+			keys = keys.Subtract(cell.Keys.Subtract(source.Coverage.GetKeys(coverage.Interval{})))
 		}
 	}
 	return keys
@@ -71,8 +72,15 @@ func mergeSources(sources, added []replica.Neighbor) []replica.Neighbor {
 	return sources
 }
 
-// selectFewSources returns enough of sources to fill gap, with the running pulls, if they cover it.
-// It prefers those that have not been pulled, and then the closest, which share the most keys with this server.
+// sortSources puts those first that have not been pulled, and then the closest, which share the most keys with this server.
+func (c *Copier) sortSources(sources []replica.Neighbor) {
+	self := c.Self.Position()
+	slices.SortFunc(sources, func(a, b replica.Neighbor) int {
+		return cmp.Or(cmp.Compare(c.evidence.countPulls(a.Endpoint.ID), c.evidence.countPulls(b.Endpoint.ID)), self.CompareDistance(new(a.Endpoint.ID.Position()), new(b.Endpoint.ID.Position())))
+	})
+}
+
+// selectFewSources returns the first of sources that suffice to fill gap, with the running pulls, if they cover it.
 func (c *Copier) selectFewSources(gap coverage.Gap, sources []replica.Neighbor) []replica.Neighbor {
 	var counts sourceCounts
 	for _, pulled := range c.evidence.sources {
@@ -83,10 +91,6 @@ func (c *Copier) selectFewSources(gap coverage.Gap, sources []replica.Neighbor) 
 			counts.add(p.keys.Intersect(gap.Keys))
 		}
 	}
-	self := c.Self.Position()
-	slices.SortFunc(sources, func(a, b replica.Neighbor) int {
-		return cmp.Or(cmp.Compare(c.evidence.countPulls(a.Endpoint.ID), c.evidence.countPulls(b.Endpoint.ID)), self.CompareDistance(new(a.Endpoint.ID.Position()), new(b.Endpoint.ID.Position())))
-	})
 	return slices.DeleteFunc(sources, func(source replica.Neighbor) bool {
 		isSpare := source.Keys.Subtract(counts[len(counts)-1]).IsEmpty()
 		if !isSpare {

@@ -22,6 +22,10 @@ type streamLocks struct {
 	// waiters is the pulls whose remaining keys overlap a lock.
 	waiters []*pull
 	timer   *host.Timer
+	// streamedKeys is those of all locks since no pull last ran.
+	streamedKeys keyspace.Set
+	// releaseCount is the locks that have ended.
+	releaseCount int
 }
 
 type streamLock struct {
@@ -42,6 +46,7 @@ func (l *streamLocks) getLockedKeys() (keys keyspace.Set) {
 func (c *Copier) lockKeys(p *pull, keys keyspace.Set) keyspace.Set {
 	if keys = keys.Subtract(c.streams.getLockedKeys()); !keys.IsEmpty() {
 		c.streams.held = append(c.streams.held, streamLock{owner: p, keys: keys, maxEndTime: c.Router.Uptime() + maxLockTimeoutCount*c.Router.Network.RequestTimeout})
+		c.streams.streamedKeys = c.streams.streamedKeys.Union(keys)
 		c.renewLock(p)
 	}
 	return keys
@@ -60,7 +65,9 @@ func (c *Copier) renewLock(p *pull) {
 // releaseLocks ends the lock of p, which may be nil, and the lapsed ones. It resumes the waiters that no lock blocks.
 func (c *Copier) releaseLocks(p *pull) {
 	l, now := &c.streams, c.Router.Uptime()
+	heldCount := len(l.held)
 	l.held = slices.DeleteFunc(l.held, func(lock streamLock) bool { return lock.owner == p || lock.endTime <= now })
+	l.releaseCount += heldCount - len(l.held)
 	l.timer.Stop()
 	for _, lock := range l.held {
 		l.timer.Schedule(lock.endTime - now)
