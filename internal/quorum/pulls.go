@@ -18,6 +18,8 @@ type Pull struct {
 	AwaitedEpochs coverage.Interval
 	// PulledKeys is where the store has all its records.
 	PulledKeys keyspace.Set
+	// IndirectKeys is where a pulled server had pulled from it since the restart, so that the store has those records too.
+	IndirectKeys keyspace.Set
 	// Coverage is what it vouches for, which excludes what it withholds itself.
 	Coverage coverage.Map
 }
@@ -38,23 +40,25 @@ type PullEvidence struct {
 
 // SelectVerified returns those of keys whose coverage holds again in the view of epoch:
 //   - all but SpareCount replicas are complete and pulled, as in a lookup; or
-//   - every listed source is pulled, and either every awaited one or a source quorum of its epochs; or
+//   - every listed source is pulled, at most FaultCount of them indirectly, and either every awaited one or a source quorum of its epochs; or
 //   - the key is intact, and at most SpareCount servers that could be holders are unaccounted for; or
 //   - the key is refused, and MinHolderCount replicas are complete. The first of those
 //     pulled from a holder, so every record that survived the shrink is on that many again.
 func (e *PullEvidence) SelectVerified(keys keyspace.Set, epoch view.Epoch) keyspace.Set {
-	var complete, pulled, unaccounted []keyspace.Set
+	var complete, pulled, unaccounted, unpulled []keyspace.Set
 	var missing keyspace.Set
 	for _, pull := range e.Pulls {
 		completeKeys := pull.Coverage.GetKeys(coverage.Interval{Last: epoch}).Intersect(pull.ReplicaKeys)
 		complete, pulled = append(complete, completeKeys), append(pulled, completeKeys.Intersect(pull.PulledKeys))
 		accounted := pull.Coverage.GetKeys(coverage.Interval{Last: e.IntactEpoch}).Intersect(pull.PulledKeys)
 		unaccounted = append(unaccounted, pull.PastKeys.Union(pull.ReplicaKeys).Subtract(accounted))
-		missing = missing.Union(pull.RequiredKeys.Subtract(pull.PulledKeys))
+		unpulledKeys := pull.RequiredKeys.Subtract(pull.PulledKeys)
+		unpulled, missing = append(unpulled, unpulledKeys), missing.Union(unpulledKeys.Subtract(pull.IndirectKeys))
 		if awaited := pull.AwaitedKeys.Subtract(pull.PulledKeys); !awaited.IsEmpty() {
 			missing = missing.Union(awaited.Subtract(e.selectWithSourceQuorum(pull.AwaitedEpochs)))
 		}
 	}
+	missing = missing.Union(keyspace.SelectAtLeast(e.GetSourceQuorum(), unpulled)) // a false report must not replace most pulls
 	verified := keyspace.SelectAtLeast(e.GetAbsenceQuorum(e.ReplicaCount), pulled).Union(keys.Subtract(missing))
 	verified = verified.Union(e.IntactKeys.Subtract(keyspace.SelectAtLeast(MinHolderCount, unaccounted)))
 	return verified.Union(keyspace.SelectAtLeast(MinHolderCount, complete).Intersect(e.RefusedKeys)).Intersect(keys)

@@ -9,7 +9,7 @@ import (
 // MaxAwaitedCount bounds AwaitedReplicas.Servers.
 const MaxAwaitedCount = 64
 
-// AwaitedReplicas is the removed replicas for which a restarted caller waits. The server adds to
+// AwaitedReplicas is the removed or slow replicas for which a restarted caller waits. The server adds to
 // ReconcileReply.Departed, with Epoch, those from which it has pulled since that restart.
 type AwaitedReplicas struct {
 	Servers []identity.PeerID

@@ -59,24 +59,30 @@ func (rv *Recoverer) checkDeparture(id identity.PeerID) {
 	})
 }
 
-// countDeparted counts the stopped servers that a pulled source stands for as pulled too.
-func (rv *Recoverer) countDeparted(run *verifierRun, pull reconcile.Outcome) {
-	if pull.Source == nil { // it may have lost those records since its first reply
+// countDeparted counts the servers that the source of the finished pull stands for as pulled too.
+func (rv *Recoverer) countDeparted(run *verifierRun, pull *reconcile.Session) {
+	if pull.Outcome.Source == nil { // it may have lost those records since its first reply
 		return
 	}
-	rv.visitUncountedDepartures(run, pull, func(state *pullState, keys keyspace.Set) { state.handedOffKeys = state.handedOffKeys.Union(keys) })
+	rv.visitUncountedDepartures(run, pull, func(counted *keyspace.Set, keys keyspace.Set) { *counted = counted.Union(keys) })
 }
 
-// visitUncountedDepartures calls visit for each source that pull reports as departed with keys beyond its handedOffKeys.
-func (rv *Recoverer) visitUncountedDepartures(run *verifierRun, pull reconcile.Outcome, visit func(*pullState, keyspace.Set)) {
+// visitUncountedDepartures calls visit for the handedOffKeys and indirectKeys of each source that pull reports with further keys.
+func (rv *Recoverer) visitUncountedDepartures(run *verifierRun, pull *reconcile.Session, visit func(counted *keyspace.Set, keys keyspace.Set)) {
 	for _, past := range rv.Member.GetVerification().Sources {
-		for _, departed := range pull.Departed {
+		for _, departed := range pull.Outcome.Departed {
 			if departed.Endpoint.ID != past.Member.Endpoint.ID || departed.LastEpoch < past.RestartEpoch {
 				continue
 			}
-			state := run.getSource(departed.Endpoint.ID)
-			if keys := departed.Keys.Intersect(pull.ComparedKeys); reconcile.IsUsableResult(keys, state.handedOffKeys) && !keys.Subtract(state.handedOffKeys).IsEmpty() {
-				visit(state, keys)
+			state, keys := run.getSource(departed.Endpoint.ID), departed.Keys.Intersect(pull.Outcome.ComparedKeys)
+			sets := []*keyspace.Set{&state.handedOffKeys}
+			if pull.Awaited != nil && departed.LastEpoch >= pull.Awaited.Epoch { // else it has stopped earlier, and may have taken records since
+				sets = append(sets, &state.indirectKeys)
+			}
+			for _, counted := range sets {
+				if reconcile.IsUsableResult(keys, *counted) && !keys.Subtract(*counted).IsEmpty() {
+					visit(counted, keys)
+				}
 			}
 		}
 	}

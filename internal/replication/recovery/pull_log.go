@@ -82,19 +82,15 @@ func (rv *Recoverer) NoteDroppedKeys(keys keyspace.Set, previous uint64) {
 	}
 }
 
-// newAwaitedReplicas returns the extension for a request of run, or nil unless that follows a restart.
-func (rv *Recoverer) newAwaitedReplicas(run *verifierRun) *wire.AwaitedReplicas {
+// newAwaitedReplicas returns the extension for a request that asks about servers, or nil unless the verification follows a restart.
+func (rv *Recoverer) newAwaitedReplicas(servers []identity.PeerID) *wire.AwaitedReplicas {
 	if rv.Member.GetVerification().Causes&membership.CauseRestart == 0 {
 		return nil
 	}
 	age := (rv.Router.Uptime() - rv.pullLog.startTime).Milliseconds()
-	awaited := &wire.AwaitedReplicas{Epoch: rv.Member.GetKnownEpoch(), Process: rv.pullLog.process, AgeMilliseconds: uint32(min(age, math.MaxUint32))}
-	for _, source := range rv.listVerificationSources(run) {
-		if !source.awaitedKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys).IsEmpty() && len(awaited.Servers) < wire.MaxAwaitedCount {
-			awaited.Servers = append(awaited.Servers, source.endpoint.ID)
-		}
+	return &wire.AwaitedReplicas{
+		Servers: servers[:min(len(servers), wire.MaxAwaitedCount)], Epoch: rv.Member.GetKnownEpoch(), Process: rv.pullLog.process, AgeMilliseconds: uint32(min(age, math.MaxUint32)),
 	}
-	return awaited
 }
 
 // appendPulledReplicas adds to departed those of awaited, which may be nil, that this server has pulled in keys since the caller's restart.

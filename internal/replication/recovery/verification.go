@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ import (
 // stalledLeaseCount is the leases after which a verification is reported as stalled.
 // A silent source is removed sooner.
 const stalledLeaseCount = 3
+
+// maxRestartProbeCount is the probes of one pass after a restart. One source that has pulled an awaited server is enough.
+const maxRestartProbeCount = 4
 
 // verifier makes the pulls of a membership.Verification. It needs no coverage from
 // its sources, so servers that all restart together do not wait for each other.
@@ -56,6 +60,8 @@ type pullState struct {
 	// handedOffKeys is where its records from before the restart are here without a pull of this
 	// run: it has stopped and a pulled server had them, or it was copied, or pulled before a shrink.
 	handedOffKeys keyspace.Set
+	// indirectKeys is as in quorum.Pull.
+	indirectKeys keyspace.Set
 	// covered is what it vouched for in those sessions.
 	covered coverage.Map
 	// removalEpoch is when a source of another region was last seen to be no member, or 0.
@@ -121,9 +127,14 @@ func (rv *Recoverer) startVerificationPass() {
 	if gapView == nil && !gapKeys.IsEmpty() && rv.Router.Uptime()-run.startTime < rv.Router.GetHedgeDelay()/2 {
 		return // fetchPastView starts the next pass
 	}
-	run.passCount, run.awaited = run.passCount+1, rv.newAwaitedReplicas(run)
-	awaitedKeys, unpulledKeys := rv.selectAwaitedKeys(run), rv.selectUnpulledKeys(run)
-	for _, source := range rv.listVerificationSources(run) {
+	sources := rv.listVerificationSources(run)
+	slices.SortStableFunc(sources, func(a, b verificationSource) int {
+		return cmp.Compare(run.getSource(a.endpoint.ID).probeTime, run.getSource(b.endpoint.ID).probeTime)
+	})
+	awaitedServers, awaitedKeys := rv.listAwaitedSources(run, sources)
+	run.passCount, run.awaited = run.passCount+1, rv.newAwaitedReplicas(awaitedServers)
+	probedKeys, probeCount := rv.Member.GetVerification().Keys.Subtract(selectUnpulledKeys(run, sources).Subtract(awaitedKeys)), 0
+	for _, source := range sources {
 		state := run.getSource(source.endpoint.ID)
 		if state.runningCounts[source.endpoint] > 0 || source.requiredKeys.IsEmpty() && rv.Router.Uptime() < state.silenceEnd {
 			continue
@@ -132,8 +143,15 @@ func (rv *Recoverer) startVerificationPass() {
 			copiedKeys := gapView.GetKeysOf(source.endpoint.ID).Intersect(gapKeys).Subtract(state.pulledKeys) // for countPullAsCopy
 			rv.pullForVerification(run, source.endpoint, keys.Union(copiedKeys))
 		}
-		if rv.Router.Uptime() >= state.probeTime {
-			rv.probeSource(run, source, awaitedKeys, unpulledKeys)
+		// A complete source can still learn that it stands for an awaited one.
+		keys := source.getKeys().Intersect(state.pulledKeys).Subtract(rv.getCompleteKeys(state).Subtract(awaitedKeys))
+		switch {
+		case rv.Router.Uptime() < state.probeTime || keys.Intersect(probedKeys).IsEmpty():
+		case run.awaited != nil && probeCount == maxRestartProbeCount:
+			rv.verifier.timer.Schedule(rv.Router.Network.RenewInterval / maxRestartProbeCount)
+		default:
+			probeCount++
+			rv.probeSource(run, source, keys)
 		}
 	}
 }
@@ -151,27 +169,21 @@ func (rv *Recoverer) findGapView(keys keyspace.Set) (*view.View, keyspace.Set) {
 
 // probeSource repeats a finished pull only if the source has gained coverage or a handoff that
 // the evidence counts. Servers that wait for each other would otherwise compare their stores continuously.
-func (rv *Recoverer) probeSource(run *verifierRun, source verificationSource, awaitedKeys, unpulledKeys keyspace.Set) {
+func (rv *Recoverer) probeSource(run *verifierRun, source verificationSource, keys keyspace.Set) {
 	state := run.getSource(source.endpoint.ID)
-	// A complete source can still learn that it stands for an awaited one.
-	keys := source.getKeys().Intersect(state.pulledKeys).Subtract(rv.getCompleteKeys(state).Subtract(awaitedKeys))
-	if keys.Subtract(unpulledKeys).IsEmpty() {
-		return
-	}
 	probe := rv.reconciler.NewPullSession(wire.PurposeCatchUp, source.endpoint, keys)
 	probe.NeedsSource, probe.IsProbe, probe.Awaited = true, true, run.awaited
 	state.runningCounts[source.endpoint]++
 	probe.Start(func(result reconcile.Outcome) {
 		state.runningCounts[source.endpoint]--
-		now := rv.Router.Uptime()
-		state.probeTime = now + min((now-run.startTime)/2, rv.Router.Network.MembershipLease)
+		state.probeTime = rv.getSilenceEnd(run.startTime)
 		switch {
 		case rv.verifier.run != run || !rv.Member.CanCopy():
 		case result.Source == nil:
 			rv.locateSource(run, source.endpoint.ID)
 		default:
 			hasNewEvidence := !rv.selectGainedKeys(state.covered, result.Source.Coverage).Intersect(keys).IsEmpty()
-			rv.visitUncountedDepartures(run, result, func(*pullState, keyspace.Set) { hasNewEvidence = true })
+			rv.visitUncountedDepartures(run, probe, func(*keyspace.Set, keyspace.Set) { hasNewEvidence = true })
 			if hasNewEvidence {
 				rv.pullForVerification(run, source.endpoint, keys)
 			}
@@ -179,18 +191,31 @@ func (rv *Recoverer) probeSource(run *verifierRun, source verificationSource, aw
 	})
 }
 
-// selectAwaitedKeys returns the keys for which a removed replica is awaited and not pulled.
-func (rv *Recoverer) selectAwaitedKeys(run *verifierRun) (keys keyspace.Set) {
-	for _, source := range rv.listVerificationSources(run) {
-		keys = keys.Union(source.awaitedKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys))
+// listAwaitedSources returns the unpulled ones among sources for which another server's pull may stand, and their keys.
+// Those are the removed ones, and the last few listed ones. One slow server would otherwise have to answer all its neighbors.
+func (rv *Recoverer) listAwaitedSources(run *verifierRun, sources []verificationSource) (servers []identity.PeerID, keys keyspace.Set) {
+	var indirectKeys keyspace.Set
+	unpulled := make([]keyspace.Set, len(sources))
+	if pending := rv.Member.GetVerification(); pending.Causes == membership.CauseRestart {
+		for i, source := range sources {
+			unpulled[i] = source.requiredKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys)
+		}
+		indirectKeys = pending.Keys.Subtract(keyspace.SelectAtLeast(rv.Router.Network.GetQuorums().GetSourceQuorum(), unpulled))
 	}
-	return keys
+	for i, source := range sources {
+		state := run.getSource(source.endpoint.ID)
+		slowKeys := unpulled[i].Intersect(indirectKeys).Intersect(source.pastKeys).Subtract(state.indirectKeys)
+		if awaited := source.awaitedKeys.Subtract(state.pulledKeys).Union(slowKeys); !awaited.IsEmpty() {
+			servers, keys = append(servers, source.endpoint.ID), keys.Union(awaited)
+		}
+	}
+	return servers, keys
 }
 
 // selectUnpulledKeys returns the keys with so many unpulled replicas that no coverage of the others verifies them.
-func (rv *Recoverer) selectUnpulledKeys(run *verifierRun) keyspace.Set {
+func selectUnpulledKeys(run *verifierRun, sources []verificationSource) keyspace.Set {
 	var unpulled []keyspace.Set
-	for _, source := range rv.listVerificationSources(run) {
+	for _, source := range sources {
 		state := run.getSource(source.endpoint.ID)
 		if !state.refusedKeys.IsEmpty() { // 3 complete replicas may then suffice
 			return keyspace.Set{}
@@ -250,7 +275,7 @@ func (rv *Recoverer) pullForVerification(run *verifierRun, endpoint identity.End
 			return
 		case result.Err == nil:
 			state.pulledKeys = state.pulledKeys.Union(result.ComparedKeys)
-			rv.countDeparted(run, result)
+			rv.countDeparted(run, pull)
 			rv.countPullAsCopy(run.generation, pull)
 			if rv.verifier.run != run {
 				rv.noteAwaitedPull(run.generation, endpoint.ID, result.ComparedKeys)
@@ -362,6 +387,9 @@ func (rv *Recoverer) newPullEvidence(run *verifierRun) *quorum.PullEvidence {
 			evidence.RefusedKeys = evidence.RefusedKeys.Union(state.refusedKeys)
 		case canDependOnSources(pending.Causes):
 			pull.PulledKeys = pull.PulledKeys.Union(state.refusedKeys)
+		}
+		if pending.Causes == membership.CauseRestart { // the other causes need pulls that began after them
+			pull.IndirectKeys = state.indirectKeys
 		}
 		evidence.Pulls = append(evidence.Pulls, pull)
 	}

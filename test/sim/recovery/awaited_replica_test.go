@@ -141,3 +141,50 @@ func TestPullFromASourceWithoutAGrantEndsTheWaitOfOthers(t *testing.T) {
 	n.ExpectOutcome(n.OldClient, content, lookup.Found)
 	n.ExpectOutcome(n.OldClient, n.NewIntendedContent(), lookup.NotFound)
 }
+
+// muteReconciles makes server ignore the sessions of all but reached.
+func muteReconciles(server *simulation.Node, reached ...*simulation.Node) {
+	simtest.InterceptRequests([]*simulation.Node{server}, func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isReconcile := request.(*wire.Reconcile)
+		return isReconcile && !slices.ContainsFunc(reached, func(node *simulation.Node) bool { return node.Key.ID() == caller.ID })
+	})
+}
+
+// All servers restart. The only holder keeps its lease, but is so slow that one other server finishes a pull from it.
+func TestAnotherServersPullFromASlowReplicaEndsTheWait(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	servers, content := n.GetServers(), n.NewContents(1)[0]
+	n.Plant(content, servers[:1])
+	simtest.Crash(servers...)
+	simtest.Start(servers...)
+	muteReconciles(servers[0], servers[1])
+	n.Run(3 * n.Config.MembershipLease)
+	for _, server := range servers {
+		if holder := server.Peer.GetHolder(simtest.OldVersion); !holder.IsVerified() || holder.Records.GetCount() != 1 {
+			t.Errorf("%s has %d records and is verified: %t, expected 1 and true", server.Name, holder.Records.GetCount(), holder.IsVerified())
+		}
+	}
+}
+
+// One server pulls from the slow holder, which takes a record afterwards. The others restart later.
+func TestPullFromBeforeARestartStandsForNoSlowReplica(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	servers := n.GetServers()
+	slow, puller, restarted := servers[0], servers[1], servers[2:]
+	puller.Crash()
+	puller.Start()
+	n.WaitUntilReady()
+	n.Run(n.Config.MembershipLease)
+	n.Plant(n.NewContents(1)[0], []*simulation.Node{slow})
+	muteReconciles(slow)
+	simtest.Crash(restarted...)
+	simtest.Start(restarted...)
+	n.Run(10 * n.Config.MembershipLease)
+	for _, server := range restarted {
+		if holder := server.Peer.GetHolder(simtest.OldVersion); holder.IsVerified() {
+			t.Errorf("%s is verified with %d records, although no pull from the holder has followed its restart", server.Name, holder.Records.GetCount())
+		}
+	}
+}
