@@ -69,14 +69,15 @@ func TestCopyDelayFollowsTheCoveringReplicas(t *testing.T) {
 			simtest.Crash(n.GetReplicas(simtest.OldVersion, contents[0])[:test.lostCount]...)
 			// The view changes throughout, which must not restart the delay.
 			farthest := n.GetClosest(simtest.OldVersion, locate(contents[0]))[len(n.GetServers())-1]
-			for countHoldingReplicas(n, contents[0]) < keyspace.ReplicaCount && n.Elapsed()-start <= test.maxDelay {
+			isCopied := func() bool { return countHoldingReplicas(n, contents[0]) == keyspace.ReplicaCount }
+			for !isCopied() && n.Elapsed()-start <= test.maxDelay {
 				if test.maxDelay > removalDelay && n.Elapsed()-start > removalDelay {
 					n.Stop(farthest)
 					farthest.Start()
 				}
-				n.Run(test.maxDelay / 10)
+				n.WaitUntil(test.maxDelay/10, isCopied)
 			}
-			if delay := n.Elapsed() - start; delay < test.minDelay || delay > test.maxDelay+time.Second {
+			if delay := n.Elapsed() - start; !isCopied() || delay < test.minDelay || delay > test.maxDelay+time.Second {
 				t.Errorf("the successors had the record after %v, expected %v to %v", delay, test.minDelay, test.maxDelay)
 			}
 		})
