@@ -127,6 +127,7 @@ func convertCutoff(cutoff int64) uint32 {
 func (t *Table) takeBatchRange(bounds *Range, maxCount int) Range {
 	taken := Range{bounds.First, min(t.deadlines.findBatchEnd(*bounds, maxCount), t.intents.findBatchEnd(*bounds, maxCount))}
 	bounds.First = taken.Last + 1
+	t.deadlines.touchBlocks(taken)
 	return taken
 }
 

@@ -212,3 +212,15 @@ func (m *timeMap) appendItems(items []item, bounds Range) []item {
 	}
 	return items
 }
+
+// touchBlocks reads each cache line of the items in bounds. A loop this short waits for many at once.
+func (m *timeMap) touchBlocks(bounds Range) {
+	const lineSize = 64
+	var sum byte
+	for part := range m.scanBlocks(bounds) {
+		for index, end := part.first*int(part.wordSize), part.end*int(part.wordSize); index < end; index += lineSize {
+			sum += part.data[index]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
