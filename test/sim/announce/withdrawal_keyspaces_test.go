@@ -202,15 +202,7 @@ func TestUnconvertedWithdrawalEndsWithItsRecords(t *testing.T) {
 func TestDowngradedProviderWithdrawsAnEarlierClaimThatOnlyV2Has(t *testing.T) {
 	n := simtest.NewNetwork(t, 12, 12, simtest.UseProductionLifetime)
 	provider := n.NewClient
-	contents := n.Store(provider, 2)
-	expectCopiesIn(n, simtest.NewVersion, contents[0])
-	n.WithdrawAtExpiry(provider, contents)
-	n.Run(10 * time.Second)
-	for _, server := range n.GetServers() {
-		if err := server.Disk.Stores[simtest.OldVersion].Delete(keyspace.FullSet()); err != nil {
-			t.Fatal(err)
-		}
-	}
+	contents := storeOnlyInV2(n)
 	restartAs(provider, simtest.OldVersion)
 	n.Run(time.Minute)
 	provideAgain(n, provider, contents)
@@ -222,16 +214,7 @@ func TestDowngradedProviderWithdrawsAnEarlierClaimThatOnlyV2Has(t *testing.T) {
 func TestWithdrawalHidesAnEarlierClaimInV2AfterAFailedWalk(t *testing.T) {
 	n := simtest.NewNetwork(t, 30, 4, simtest.UseProductionLifetime)
 	provider := n.NewClient
-	contents := n.Store(provider, 2)
-	n.Run(time.Minute)
-	expectCopiesIn(n, simtest.NewVersion, contents[0])
-	n.WithdrawAtExpiry(provider, contents)
-	n.Run(10 * time.Second)
-	for _, server := range n.GetServers() {
-		if err := server.Disk.Stores[simtest.OldVersion].Delete(keyspace.FullSet()); err != nil {
-			t.Fatal(err)
-		}
-	}
+	contents := storeOnlyInV2(n)
 	provider.Crash()
 	n.Partition(listUpgradedServers(n))
 	restartAs(provider, simtest.OldVersion)
