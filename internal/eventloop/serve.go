@@ -165,6 +165,8 @@ func (r *inboundRequest) finish(message wire.Message) {
 	if reply, isRead := message.(*wire.QueryReply); isRead {
 		reply.Threshold = r.loop.shedder.AddSample(delay, now)
 		r.loop.readDelay.addSample(delay, now)
+	} else if r.lane.id >= laneRenewal {
+		r.loop.shedder.AddOtherWork(r.size, now)
 	}
 }
 

@@ -147,6 +147,25 @@ func TestLastingDelayShedsListsThenProofsThenFirstReads(t *testing.T) {
 	}
 }
 
+func TestShedderShedsNoProofOfAFewReadsThatWritesDelay(t *testing.T) {
+	const writeInterval, delay = 10 * time.Millisecond, 400 * time.Millisecond
+	for readInterval, isRefusalExpected := range map[time.Duration]bool{50 * time.Millisecond: false, 20 * time.Millisecond: false, time.Millisecond: true} {
+		var shedder Shedder
+		var now time.Duration
+		for ; now < 10*time.Second; now += time.Millisecond {
+			if now%writeInterval == 0 {
+				shedder.AddOtherWork(2*workUnitSize, now)
+			}
+			if now%readInterval == 0 {
+				shedder.AddSample(delay, now)
+			}
+		}
+		if threshold := shedder.GetThreshold(delay, now); threshold.Refuses(ProofBand.Lowest) != isRefusalExpected {
+			t.Errorf("with a read every %v beside writes, the threshold is %d, expected refused proofs: %t", readInterval, threshold, isRefusalExpected)
+		}
+	}
+}
+
 // A resumed process finds reads in its socket that have waited for it, not for other reads.
 func TestShedderRefusesNothingAfterASuspension(t *testing.T) {
 	var shedder Shedder

@@ -24,6 +24,13 @@ const (
 	minSuspension = 400 * time.Millisecond
 	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
 	latenessMemory = 2 * time.Second
+	// While reads are under fullReadShare of a server's work, they answer for only a part of their delay, and
+	// at least for minDelayShare. Shedding them would free little, and writes and copies yield by their own rules.
+	fullReadShare, minDelayShare = 0.5, 1.0 / 3
+	// workUnitSize is the bytes of a write or a copy that cost as much as a call.
+	workUnitSize = 2048
+	// workHalfLife is that of the counts of work.
+	workHalfLife = 2 * time.Second
 )
 
 // Shedder makes a server's threshold proportional to the recent delay of its reads. That needs few samples,
@@ -38,6 +45,32 @@ type Shedder struct {
 	// overloadStart and overloadTime are the first and the latest time of the present overload at which
 	// meanDelay was above targetDelay. overloadStart is 0 without an overload.
 	overloadStart, overloadTime time.Duration
+	// readWork and otherWork count calls, and have decayed until workTime.
+	readWork, otherWork float64
+	workTime            time.Duration
+}
+
+// AddOtherWork records a call for a write or a copy, whose messages have byteCount bytes.
+func (s *Shedder) AddOtherWork(byteCount int, now time.Duration) {
+	s.decayWork(now)
+	s.otherWork += 1 + float64(byteCount)/workUnitSize
+}
+
+func (s *Shedder) decayWork(now time.Duration) {
+	if elapsed := now - s.workTime; elapsed >= workHalfLife/8 {
+		factor := math.Exp2(-float64(elapsed) / float64(workHalfLife))
+		s.readWork, s.otherWork, s.workTime = factor*s.readWork, factor*s.otherWork, now
+	}
+}
+
+// getOwnDelay returns the part of delay for which the reads answer.
+func (s *Shedder) getOwnDelay(delay, now time.Duration) time.Duration {
+	delay = s.excludeSuspension(delay, now)
+	if s.decayWork(now); s.otherWork == 0 {
+		return delay
+	}
+	share := s.readWork / (s.readWork + s.otherWork) / fullReadShare
+	return time.Duration(float64(delay) * min(max(share, minDelayShare), 1))
 }
 
 // excludeSuspension returns the part of delay during which the server was running. A
@@ -54,8 +87,8 @@ func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
 
 // AddSample records the time from the arrival of a read to its reply or refusal, and returns the threshold for that reply.
 func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
-	delay = min(s.excludeSuspension(delay, now), 2*maxShedDelay)
-	if now-s.sampleTime >= latenessMemory {
+	delay = min(s.getOwnDelay(delay, now), 2*maxShedDelay)
+	if s.readWork++; now-s.sampleTime >= latenessMemory {
 		s.meanDelay, s.overloadStart = 0, 0
 	}
 	weight := min(float64(max(now-s.sampleTime, 0))/float64(shedSmoothingTime), maxShedWeight)
@@ -75,7 +108,7 @@ func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
 
 // GetThreshold returns the threshold for a request that has waited queueDelay. One that has met no queue is never refused.
 func (s *Shedder) GetThreshold(queueDelay, now time.Duration) Threshold {
-	if delay := min(s.excludeSuspension(queueDelay, now), s.meanDelay); delay > targetDelay {
+	if delay := min(s.getOwnDelay(queueDelay, now), s.meanDelay); delay > targetDelay {
 		return s.newThreshold(delay, now)
 	}
 	return 0
