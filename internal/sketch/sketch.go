@@ -58,7 +58,7 @@ func GetCellCount(symbolCount, differenceCount int) int {
 // New returns the sketch of symbols that fits in about cellCount cells, which is at most MaxCellCount.
 // It does not retain symbols.
 func New(symbols []uint64, cellCount int) *Sketch {
-	if len(symbols)*symbolSize <= cellCount*cellSize {
+	if isListShorter(len(symbols), cellCount) {
 		return &Sketch{Symbols: append([]uint64(nil), symbols...)}
 	}
 	cells := make(table, (max(cellCount, 1)+partitionCount-1)/partitionCount*partitionCount)
@@ -77,8 +77,13 @@ func (s *Sketch) Subtract(local []uint64) (difference *Difference, estimatedCoun
 	}
 	cells := append(table(nil), s.Cells...)
 	cells.addAll(local, -1)
-	estimatedCount = cells.estimateCount()
-	if difference = cells.peel(); difference != nil {
+	return cells.decode()
+}
+
+// decode is Subtract for the difference of two tables, which it changes.
+func (t table) decode() (difference *Difference, estimatedCount int) {
+	estimatedCount = t.estimateCount()
+	if difference = t.peel(); difference != nil {
 		return difference, 0
 	}
 	return nil, estimatedCount

@@ -71,25 +71,19 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 func (a *answer) isTruncated() bool { return len(a.page)+len(a.stream.leaseSymbols) > a.pageSize }
 
 func (a *answer) compareDigest(index int, part wire.Part) error {
-	symbolCount := 0
-	if part.CellCount > 0 {
-		symbolCount = getKeptSymbolCount(part.Digest)
-	}
-	local, err := a.local.takeInventory(part.Range, a.namer, symbolCount)
-	defer func() { local.release() }()
+	local, err := a.local.summarize(part.Range, a.namer, part.CellCount)
 	if err != nil || local.digest == part.Digest {
 		return err
 	}
 	difference := wire.Difference{PartIndex: index}
 	if digest := local.digest; digest.Entries.Count > 0 && isSketchUseful(digest, part.Digest, part.CellCount) {
-		local, err = a.local.takeSymbols(part.Range, local)
-		difference.Sketch = sketch.New(local.symbols, part.CellCount)
+		difference.Sketch = local.sketch
 	}
 	if difference.Digest = local.digest; local.digest.Entries.Count > 0 {
 		difference.MinLifetime = local.minExpiry - a.request.Cutoff
 	}
 	a.differences = append(a.differences, difference)
-	return err
+	return nil
 }
 
 // compareListed notes which listed records this server needs, and which of its own the caller does.

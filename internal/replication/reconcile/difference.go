@@ -14,6 +14,10 @@ import (
 // maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
 const maxRemoteCount = 1 << 30
 
+// minDeficitDivisor is the inverse of the share of the differences from which a deficit counts.
+// Every range whose local list is shorter than its sketch has that share.
+const minDeficitDivisor = 5
+
 // stage is what a session knows about a pending range, and so its next step there.
 type stage uint8
 
@@ -38,6 +42,10 @@ type difference struct {
 	sketch *sketch.Sketch
 	// localCount is the local entries at the latest scan.
 	localCount int
+	// local is the summary that a request has sent, until its reply has been decoded.
+	local summary
+	// estimatedCount is the symbols that only one side has, by the latest sketch that has not decoded, or 0.
+	estimatedCount int
 	// sketchCount is the sketches of more than the minimal size that have been asked for these bounds.
 	sketchCount int
 	// remoteOnly and localOnly are the symbols that have yet to move in stageDecoded.
@@ -55,8 +63,26 @@ func (d *difference) newStale(bounds record.Range) difference {
 	return difference{bounds: bounds, isRechecked: d.isRechecked, isStreamed: d.isStreamed}
 }
 
-// hasLargeSketch reports whether d has a sketch that is worth decoding before writes outdate it.
-func (d difference) hasLargeSketch() bool { return d.sketch != nil && d.sketchCount > 0 }
+// getDeficit returns by how many entries the server's count exceeds the local one, or 0 if that explains little of the
+// difference. Other sources would then not make the two digests equal, so a wait for their pulls would only let writes add to it.
+func (d *difference) getDeficit() int {
+	if deficit := d.remote.Entries.Count - d.localCount; deficit*minDeficitDivisor > d.estimatedCount {
+		return deficit
+	}
+	return 0
+}
+
+// estimateLoad returns the load in the download queue that the next round for d is certain to have, or 0.
+func (d *difference) estimateLoad() int {
+	switch {
+	case d.stage != stageCompared:
+	case d.getDeficit() > pageSize:
+		return maxRoundLoad
+	case d.getDeficit() == 0 && d.estimatedCount > pageSize:
+		return maxComparisonLoad
+	}
+	return 0
+}
 
 // needsRecheck is for stageLeasesMoved. Each holder keeps an entry for 2ε after its
 // expiry, so none has deleted one that is live at now by this server's clock.
@@ -102,6 +128,29 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 		return nil, errors.New("the server's differences do not match the digests of the request")
 	}
 	return differences, nil
+}
+
+// decodeSketches subtracts the local sketches of r from those of its reply, and then runs next. That needs no scan
+// and no turn, and fixes what the session must move, so later writes to either store add nothing to it.
+func (s *Session) decodeSketches(r *round, differences []difference, next func()) {
+	decode := func() error {
+		for i := range differences {
+			d := &differences[i]
+			if local := d.local; d.stage == stageCompared && d.sketch != nil && local.sketch != nil {
+				var decoded *sketch.Difference
+				if decoded, d.estimatedCount = d.sketch.SubtractSketch(local.sketch); decoded != nil {
+					d.setDecoded(s, decoded, local.minExpiry)
+				}
+			}
+			d.local = summary{}
+		}
+		return nil
+	}
+	if r.cellCount > maxSplitCount*sketch.MinCellCount {
+		s.offload(decode, next)
+	} else if s.proceed(decode()) {
+		next()
+	}
 }
 
 // checkProgress fails for a reply that would let a server prolong the session without sending records.

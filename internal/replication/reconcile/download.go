@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -12,7 +13,8 @@ const (
 	// maxDownloadLoad admits four full rounds, since most of a round's time is spent in the
 	// queues of a busy source. A request to every source at once would time out and be repeated.
 	maxDownloadLoad = 4 * maxRoundLoad
-	// maxComparisonLoad is the most that the lists and sketches of a round count. They make no other round needless.
+	// maxComparisonLoad is the most that a round counts if it pulls fewer records. It makes no other round
+	// needless, so such rounds have a window of their own, which only bounds the bytes in flight.
 	maxComparisonLoad = maxRoundLoad / 2
 	// maxPriorityRoundCount bounds the rounds that go first, so that a long session starves no other.
 	maxPriorityRoundCount = 16
@@ -26,15 +28,27 @@ const (
 // downloads limits the rounds that some sessions of a store have in flight, and keeps them
 // to separate ranges. Each record is then downloaded and verified about once.
 type downloads struct {
-	window    flow.Window
-	locks     rangeLocks
-	bulkPulls bulkPulls
-	planner   planner
-	// urgentWaiterCount is the waiting sessions that have priority or few records to pull.
+	pullWindow, comparisonWindow flow.Window
+	locks                        rangeLocks
+	bulkPulls                    bulkPulls
+	planner                      planner
+	// urgentWaiterCount is the sessions in the queue of pullWindow that have priority or few records to pull.
 	urgentWaiterCount int
 }
 
-// downloadTicket is a session's share of the window. The zero value is none.
+func (d *downloads) setLimits() {
+	d.pullWindow.SetLimit(maxDownloadLoad)
+	d.comparisonWindow.SetLimit(maxDownloadLoad)
+}
+
+func (d *downloads) selectWindow(load int) *flow.Window {
+	if load < maxRoundLoad {
+		return &d.comparisonWindow
+	}
+	return &d.pullWindow
+}
+
+// downloadTicket is a session's share of a window. The zero value is none.
 type downloadTicket struct {
 	load     int
 	deadline time.Duration
@@ -50,12 +64,12 @@ func (s *Session) acquireDownload(load int) bool {
 	if s.releaseDownload(); load == 0 {
 		return true
 	}
-	isWaiting, submit := false, s.downloads.window.Submit
+	isWaiting, submit := false, s.downloads.selectWindow(load).Submit
 	if (s.HasPriority || s.resumeTime != 0) && s.RoundCount <= maxPriorityRoundCount {
-		submit = s.downloads.window.SubmitFirst
+		submit = s.downloads.selectWindow(load).SubmitFirst
 	}
 	urgentCount := 0
-	if s.HasPriority || load != maxRoundLoad {
+	if load > maxRoundLoad || load == maxRoundLoad && s.HasPriority {
 		urgentCount = 1
 	}
 	s.downloads.urgentWaiterCount += urgentCount
@@ -85,11 +99,14 @@ func (s *Session) canBeExclusive() bool {
 // plan. After a request timeout, a session gives way to the waiters.
 func (s *Session) renewDownload() bool {
 	load := min(max(s.lastLoad, s.ticket.load), maxRoundLoad)
+	if !slices.ContainsFunc(s.pending, difference.isPull) {
+		load = min(load, maxComparisonLoad)
+	}
 	deadline := s.ticket.deadline
 	if s.downloads.urgentWaiterCount == 0 && s.isStreamingFast() {
 		deadline += (streamTurnCount - 1) * s.Router.Network.RequestTimeout
 	}
-	if s.Router.Uptime() >= deadline && s.downloads.window.GetWaitingCount() > 0 {
+	if s.Router.Uptime() >= deadline && s.downloads.selectWindow(s.ticket.load).GetWaitingCount() > 0 {
 		s.releaseDownload()
 	}
 	return s.acquireDownload(load)

@@ -65,10 +65,6 @@ func (s *Session) runPlan(p *plan) {
 		return
 	}
 	s.setPending(p.unlocked, p.locked)
-	if s.isPausing() && len(p.round.parts) > 0 {
-		s.waitForPause()
-		return
-	}
 	if !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
 		return
 	}

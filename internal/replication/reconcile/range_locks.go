@@ -14,7 +14,12 @@ import (
 type rangeLocks struct {
 	held []rangeLock
 	// waiters is the sessions that have only locked ranges left.
-	waiters []*Session
+	waiters []*lockWaiter
+}
+
+type lockWaiter struct {
+	session     *Session
+	cancelTimer func()
 }
 
 // rangeLock is the ranges that one round of owner pulls.
@@ -32,6 +37,18 @@ func (s *Session) needsSplit(d *difference) bool {
 	return s.CanPull && d.stage == stageCompared && d.remote.Entries.Count-d.localCount > maxSplitCount*pageSize && bytes.Equal(d.bounds.Lower, s.bounds.Lower) && bytes.Equal(d.bounds.Upper, s.bounds.Upper)
 }
 
+// isPull reports whether the next step for d is likely to move records that other sources have too.
+func (d difference) isPull() bool {
+	hasSymbolList := d.sketch != nil && len(d.sketch.Cells) == 0 // which the next scan decodes
+	return d.stage == stageTruncated || d.stage == stageCompared && (d.getDeficit() > 0 || hasSymbolList) || d.stage == stageDecoded && len(d.remoteOnly) > 0
+}
+
+// isBalanced reports whether each side has many of the symbols in which d differs. A pull from another source
+// ends that after missed renewals, but not under bulk writes, so such a range waits only until recountPending.
+func (d difference) isBalanced() bool {
+	return d.stage == stageCompared && 2*(d.localCount-d.remote.Entries.Count) < d.estimatedCount
+}
+
 // selectUnlocked returns the pending ranges of s that it may compare now, and the others.
 func (s *Session) selectUnlocked(locks []rangeLock) (unlocked, locked []difference) {
 	var ranges []record.Range
@@ -41,7 +58,7 @@ func (s *Session) selectUnlocked(locks []rangeLock) (unlocked, locked []differen
 		}
 	}
 	for _, d := range s.pending {
-		if d.stage != stageStale && d.stage != stageLeasesMoved && !s.needsSplit(&d) && slices.ContainsFunc(ranges, d.bounds.Overlaps) {
+		if (d.isPull() || s.countTime == 0 && d.isBalanced()) && !s.needsSplit(&d) && slices.ContainsFunc(ranges, d.bounds.Overlaps) {
 			locked = append(locked, d)
 		} else {
 			unlocked = append(unlocked, d)
@@ -95,12 +112,39 @@ func (l *rangeLocks) remove(index int) {
 	waiters := l.waiters
 	l.held, l.waiters = slices.Delete(l.held, index, index+1), nil
 	for _, waiter := range waiters {
-		waiter.startRound()
+		waiter.cancelTimer()
+		waiter.session.startRound()
 	}
 }
 
 // waitForUnlock starts the next round of s, whose pending ranges are all locked, once that may have changed.
 func (s *Session) waitForUnlock() {
-	s.downloads.locks.waiters = append(s.downloads.locks.waiters, s)
+	locks, waiter := &s.downloads.locks, &lockWaiter{session: s, cancelTimer: func() {}}
+	if slices.ContainsFunc(s.pending, func(d difference) bool { return d.stage == stageCompared }) {
+		waiter.cancelTimer = s.Router.AfterFunc(max(s.countTime, s.replyTime)+s.Router.Network.RequestTimeout-s.Router.Uptime(), func() {
+			locks.waiters = slices.DeleteFunc(locks.waiters, func(other *lockWaiter) bool { return other == waiter })
+			s.recountPending()
+		})
+	}
+	locks.waiters = append(locks.waiters, waiter)
 	s.releaseDownload()
+}
+
+// recountPending lets s go on with the ranges whose deficit other sessions have ended.
+// While providers write, some session may hold a lock on them at all times.
+func (s *Session) recountPending() {
+	s.offload(func() error {
+		for i := range s.pending {
+			if d := &s.pending[i]; d.stage == stageCompared {
+				local, err := s.Local.summarize(d.bounds, newNamer(s.salt), 0)
+				if d.localCount = local.digest.Entries.Count; err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, func() {
+		s.countTime = s.Router.Uptime()
+		s.startRound()
+	})
 }

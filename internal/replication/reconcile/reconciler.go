@@ -45,8 +45,8 @@ type Reconciler struct {
 func New(local *replica.Replica) *Reconciler {
 	rc := &Reconciler{Replica: local}
 	rc.streamTimer = host.NewTimer(rc.Router, rc.releaseStreams)
-	rc.recoveryDownloads.window.SetLimit(maxDownloadLoad)
-	rc.upkeepDownloads.window.SetLimit(maxDownloadLoad)
+	rc.recoveryDownloads.setLimits()
+	rc.upkeepDownloads.setLimits()
 	return rc
 }
 

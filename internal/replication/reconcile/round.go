@@ -55,7 +55,7 @@ type round struct {
 	consumedCount int
 	// These are the sums over the parts.
 	localCount, listedCount, selectedCount, cellCount int
-	// surplusCellCount is the part of cellCount for ranges in which a session that only pulls has most of the differences.
+	// surplusCellCount is the part of cellCount for ranges in which a session that only pulls has no deficit.
 	surplusCellCount int
 	// maxTotalCellCount takes about as long to send as the server's streamed pages.
 	maxTotalCellCount int
@@ -87,13 +87,21 @@ func (r *round) addPart(part wire.Part, local localPart) {
 	r.listedCount, r.selectedCount, r.cellCount = r.listedCount+len(part.Records), r.selectedCount+len(local.selected), r.cellCount+part.CellCount
 }
 
-// addDigest asks for a sketch of cellCount cells, unless the count of the server's entries will tell as much.
-func (r *round) addDigest(d difference, digest wire.Digest, cellCount int) {
-	if d.localCount = digest.Entries.Count; d.localCount == 0 {
-		cellCount = 0
+// addDigest asks for a sketch like that of local, unless the count of the server's entries will tell as much.
+func (r *round) addDigest(d difference, local summary) {
+	if d.localCount = local.digest.Entries.Count; d.localCount == 0 {
+		local.cellCount = 0
 	}
-	r.addPart(wire.Part{Range: d.bounds, Digest: digest, CellCount: cellCount}, localPart{difference: d})
-	r.localCount += digest.Entries.Count
+	d.local = local
+	r.addPart(wire.Part{Range: d.bounds, Digest: local.digest, CellCount: local.cellCount}, localPart{difference: d})
+	r.localCount += d.localCount
+}
+
+// addStale starts the comparison of d. It blocks.
+func (r *round) addStale(s *Session, d difference) error {
+	local, err := s.Local.summarize(d.bounds, r.namer, sketch.MinCellCount)
+	r.addDigest(d, local)
+	return err
 }
 
 func (r *round) hasListedPart() bool {
@@ -118,7 +126,10 @@ func (r *round) getLoad(canBeExclusive bool) int {
 	if canBeExclusive && 0 < r.deficit && r.deficit <= pageSize {
 		return maxDownloadLoad // otherwise several sources would send the same few records
 	}
-	return min(max(r.deficit, r.selectedCount)+min((r.listedCount+r.cellCount)/comparisonsPerLoad, maxComparisonLoad), maxRoundLoad)
+	if pulledCount := max(r.deficit, r.selectedCount); pulledCount < maxRoundLoad {
+		return min(pulledCount+(r.listedCount+r.cellCount)/comparisonsPerLoad, maxComparisonLoad)
+	}
+	return maxRoundLoad
 }
 
 // plan fills the round from the first of differences, which are pending in s. It keeps what it has
@@ -137,25 +148,19 @@ func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err erro
 	if d.stage == stageLeasesMoved && !d.needsRecheck(r.now) {
 		return true, nil
 	}
-	symbolCount := 0
-	if d.stage == stageDecoded {
-		symbolCount = d.localCount + min(d.remote.Leases.Count, d.localCount) + 1
-	} else if d.sketch != nil {
-		symbolCount = getKeptSymbolCount(d.remote)
+	stale := d.newStale(d.bounds)
+	if d.stage == stageStale || d.stage == stageLeasesMoved {
+		stale.isRechecked = d.isRechecked || d.stage == stageLeasesMoved
+		return true, r.addStale(s, stale)
 	}
-	local, err := s.Local.takeInventory(d.bounds, r.namer, symbolCount)
-	defer func() { local.release() }()
-	if err == nil && local.digest != d.remote && d.sketch != nil {
-		local, err = s.Local.takeSymbols(d.bounds, local)
-	}
+	local, err := s.Local.takeInventory(d.bounds, r.namer, d.localCount+min(d.remote.Leases.Count, d.localCount)+spareSymbolCount)
+	defer local.release()
 	localCount, remoteCount := local.digest.Entries.Count, d.remote.Entries.Count
 	switch d.localCount = localCount; {
 	case err != nil:
 		return false, err
-	case d.stage == stageStale || d.stage == stageLeasesMoved || d.stage == stageTruncated && localCount > min(remoteCount, wire.MaxListSize):
-		stale := d.newStale(d.bounds)
-		stale.isRechecked = d.isRechecked || d.stage == stageLeasesMoved
-		r.addDigest(stale, local.digest, sketch.MinCellCount)
+	case d.stage == stageTruncated && localCount > min(remoteCount, wire.MaxListSize):
+		r.addDigest(stale, local.newSummary(sketch.MinCellCount))
 		return true, nil
 	case local.digest == d.remote || (!s.CanPull || remoteCount == 0) && (!s.CanPush || localCount == 0):
 		return true, nil
@@ -170,15 +175,15 @@ func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err erro
 	d.isStreamed = d.isStreamed || remoteCount-localCount >= minStreamCount
 	differenceCount := getDistance(localCount, remoteCount) + getDistance(local.digest.Leases.Count, d.remote.Leases.Count)
 	if d.sketch != nil {
-		decoded, estimatedCount := d.sketch.Subtract(local.symbols)
-		if decoded != nil {
+		var decoded *sketch.Difference
+		if decoded, d.estimatedCount = d.sketch.Subtract(local.symbols); decoded != nil {
 			d.setDecoded(s, decoded, local.minExpiry)
 			return r.addSelection(s, d, local)
 		}
 		// A sketch that is too small costs more than one that is too large.
-		differenceCount = max(differenceCount, estimatedCount+estimatedCount/8, len(d.sketch.Cells))
+		differenceCount = max(differenceCount, d.estimatedCount+d.estimatedCount/8, len(d.sketch.Cells))
 	}
-	return r.addComparison(s, d, local.digest, differenceCount)
+	return r.addComparison(s, d, local, differenceCount)
 }
 
 func getDistance(a, b int) int { return max(a-b, b-a) }
@@ -199,23 +204,26 @@ func (d *difference) setDecoded(s *Session, decoded *sketch.Difference, localMin
 			d.minExpiry = min(d.minExpiry, remoteMinExpiry)
 		}
 	}
+	if len(d.remoteOnly)+len(d.localOnly) == 0 {
+		d.stage = stageLeasesMoved
+	}
 }
 
 // addComparison takes the shorter of the local list and the server's sketch, or splits d if that is too long.
-func (r *round) addComparison(s *Session, d *difference, local wire.Digest, differenceCount int) (hasRoom bool, err error) {
-	localCount, cellCount := local.Entries.Count, sketch.GetCellCount(countSymbols(d.remote), differenceCount)
+func (r *round) addComparison(s *Session, d *difference, local *inventory, differenceCount int) (hasRoom bool, err error) {
+	localCount, cellCount := d.localCount, sketch.GetCellCount(countSymbols(d.remote), differenceCount)
 	// A listed record is as long as a cell, and saves a round trip.
 	isListShorter := localCount <= cellCount || d.sketchCount >= maxSketchCount
 	if isListShorter && localCount <= wire.MaxListSize && !s.needsSplit(d) {
 		return r.addList(s, d, localCount)
 	}
 	if s.CanPull {
-		r.deficit += max(d.remote.Entries.Count-localCount, 0)
+		r.deficit += d.getDeficit()
 	}
 	if cellCount <= r.getMaxCellCount() && d.sketchCount < maxSketchCount {
 		next := d.newStale(d.bounds)
 		next.sketchCount = d.sketchCount + 1
-		if r.addDigest(next, local, cellCount); !s.CanPush && 2*(localCount-d.remote.Entries.Count) > differenceCount {
+		if r.addDigest(next, local.newSummary(cellCount)); s.isSurplus(d) {
 			r.surplusCellCount += cellCount
 		}
 		return true, nil
@@ -227,25 +235,46 @@ func (r *round) addComparison(s *Session, d *difference, local wire.Digest, diff
 	if s.needsSplit(d) {
 		partCount = maxSplitCount
 	}
-	return true, r.addSplit(s, d, localCount, partCount)
+	return true, r.addSplit(s, d, partCount, differenceCount)
 }
 
-func (r *round) addSplit(s *Session, d *difference, localCount, partCount int) error {
-	uppers, err := s.Local.split(d.bounds, localCount, partCount)
+// isSurplus reports whether the comparison of d is likely to move few records.
+func (s *Session) isSurplus(d *difference) bool { return !s.CanPush && d.getDeficit() == 0 }
+
+// addSplit compares partCount parts of d, which has about differenceCount differences.
+func (r *round) addSplit(s *Session, d *difference, partCount, differenceCount int) error {
+	uppers, err := s.Local.split(d.bounds, d.localCount, partCount)
 	if err != nil {
 		return err
 	}
 	lower := d.bounds.Lower
 	for _, upper := range append(uppers, d.bounds.Upper) {
-		bounds := record.Range{Lower: lower, Upper: upper}
-		digest, err := s.Local.computeDigest(bounds, r.namer)
+		part := d.newStale(record.Range{Lower: lower, Upper: upper})
+		if lower = upper; s.isSurplus(d) && d.sketchCount == 0 {
+			err = r.addSurplusPart(s, d, part, differenceCount)
+		} else {
+			err = r.addStale(s, part)
+		}
 		if err != nil {
 			return err
 		}
-		r.addDigest(d.newStale(bounds), digest, sketch.MinCellCount)
-		lower = upper
 	}
 	return nil
+}
+
+// addSurplusPart asks at once for a sketch of the share of whole's differences that part is likely to have, if r has room.
+func (r *round) addSurplusPart(s *Session, whole *difference, part difference, differenceCount int) error {
+	local, err := s.Local.takeInventory(part.bounds, r.namer, spareSymbolCount)
+	defer local.release()
+	share := float64(local.digest.Entries.Count) / float64(whole.localCount)
+	cellCount := sketch.GetCellCount(int(share*float64(countSymbols(whole.remote)))*5/4+spareSymbolCount, int(share*float64(differenceCount))*9/8)
+	if cellCount > r.getMaxCellCount() || r.cellCount >= r.maxTotalCellCount-maxSplitCount*sketch.MinCellCount || share == 0 {
+		cellCount = sketch.MinCellCount
+	} else {
+		part.sketchCount, r.surplusCellCount = 1, r.surplusCellCount+cellCount
+	}
+	r.addDigest(part, local.newSummary(cellCount))
+	return err
 }
 
 // addList names all local records of d, of which there were localCount, so that the server sends its others.

@@ -21,8 +21,6 @@ const (
 	offsetSize = 8
 	// scansPerSeek is the entries that scanIndex passes in the time that it takes for one offset alone.
 	scansPerSeek = 48
-	// maxKeptSymbolCount takes 1 MB. A larger range is scanned a second time if it differs.
-	maxKeptSymbolCount = 1 << 17
 	// spareSymbolCount allows for the writes since a count.
 	spareSymbolCount = 64
 )
@@ -195,34 +193,23 @@ func (s Selection) takeInventory(bounds record.Range, n *namer, symbolCount int)
 	return local, s.scanFingerprints(bounds, local.addBatch)
 }
 
-func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, error) {
-	local, err := s.takeInventory(bounds, n, 0)
+// summarize scans bounds once, and keeps no symbol beyond those of a sketch of cellCount cells.
+func (s Selection) summarize(bounds record.Range, n *namer, cellCount int) (summary, error) {
+	local, result := acquireInventory(n, 0), summary{cellCount: cellCount}
 	defer local.release()
-	return local.digest, err
-}
-
-// takeSymbols replaces local, which is that of bounds, by an inventory with the symbols unless it has them.
-func (s Selection) takeSymbols(bounds record.Range, local *inventory) (*inventory, error) {
-	if local.hasSymbols {
-		return local, nil
+	if cellCount > 0 {
+		local.builder = sketch.NewBuilder(cellCount)
+		result.sketch = local.builder.GetSketch()
 	}
-	n, symbolCount := local.namer, countSymbols(local.digest)+spareSymbolCount
-	local.release()
-	return s.takeInventory(bounds, n, symbolCount)
-}
-
-// getKeptSymbolCount returns the symbolCount for a first scan of about the symbols of expected, which a sketch may need.
-func getKeptSymbolCount(expected wire.Digest) int {
-	if count := min(expected.Entries.Count, maxRemoteCount) + min(expected.Leases.Count, maxRemoteCount); count <= maxKeptSymbolCount {
-		return count + spareSymbolCount
-	}
-	return 0
+	err := s.scanFingerprints(bounds, local.addBatch)
+	result.digest, result.minExpiry = local.digest, local.minExpiry
+	return result, err
 }
 
 // isSketchUseful is false if the counts of two digests show that a sketch of cellCount cells would neither decode nor change the next step.
 func isSketchUseful(a, b wire.Digest, cellCount int) bool {
 	isList := min(countSymbols(a), countSymbols(b)) <= 2*cellCount
-	return cellCount > 0 && (isList || getDistance(a.Entries.Count, b.Entries.Count) <= sketch.MaxCellCount)
+	return cellCount > 0 && (isList || cellCount <= sketch.MinCellCount || getDistance(a.Entries.Count, b.Entries.Count) <= sketch.MaxCellCount)
 }
 
 // listEntries returns the entries in bounds that isListed accepts, and stops soon after maxCount.
@@ -291,11 +278,11 @@ func (s Selection) splitByCount(whole record.Range, partSize, partCount int) (bo
 // CountRecords passes done the unexpired records in keys, hidden ones included.
 func (rc *Reconciler) CountRecords(keys keyspace.Set, done func(count int, err error)) {
 	counted := Selection{records: rc.Records, Keys: keys, cutoff: rc.Router.GetRetentionCutoff()}
-	var digest wire.Digest
+	var result summary
 	rc.queueScan(replica.ClassUpkeep, func() (err error) {
-		digest, err = counted.computeDigest(record.Range{}, newNamer(0))
+		result, err = counted.summarize(record.Range{}, newNamer(0), 0)
 		return err
-	}, func(err error) { done(digest.Entries.Count, err) })
+	}, func(err error) { done(result.digest.Entries.Count, err) })
 }
 
 // queueScan offloads work, which scans the index, as a step of the budget.

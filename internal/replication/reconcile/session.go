@@ -107,6 +107,8 @@ type Session struct {
 	RoundCount int
 	// replyTime is the uptime of the last reply, and requestTime that of the request in flight, or 0.
 	replyTime, requestTime time.Duration
+	// countTime is the uptime of the latest recountPending.
+	countTime time.Duration
 	// resumeTime is the end of the pause that the last reply has named, or 0.
 	resumeTime time.Duration
 	// lastLoad is the load of the latest round in the download queue.
@@ -170,9 +172,7 @@ func (s *Session) Start(done func(Outcome)) {
 	}
 	var err error
 	s.Budget.OffloadFirst(s.getClass(), func() {
-		var digest wire.Digest
-		digest, err = s.Local.computeDigest(s.bounds, first.namer)
-		first.addDigest(difference{bounds: s.bounds}, digest, sketch.MinCellCount)
+		err = first.addStale(s, difference{bounds: s.bounds})
 	}, func() {
 		switch {
 		case !s.proceed(err):
@@ -295,7 +295,7 @@ func (s *Session) startRound() {
 	case s.RoundCount >= maxRoundCount:
 		s.finish(fmt.Errorf("the server still has more records after %d requests", maxRoundCount))
 		return
-	case s.isPausing() && !slices.ContainsFunc(s.pending, difference.hasLargeSketch):
+	case s.isPausing():
 		s.waitForPause()
 		return
 	}
@@ -322,9 +322,12 @@ func (s *Session) setPending(lists ...[]difference) {
 }
 
 // dropUnneededKeys saves a transfer that a view change has made needless, as when the
-// far side of a split returns.
+// far side of a split returns. That starts the pending comparisons again, so decoded differences are pulled first.
 func (s *Session) dropUnneededKeys() {
 	keys := s.Local.Keys.Intersect(s.GetNeededKeys())
+	if !keys.IsEmpty() && !s.CanPush && slices.ContainsFunc(s.pending, func(d difference) bool { return d.stage == stageDecoded }) {
+		return
+	}
 	for i := 0; keys != s.Local.Keys && i < len(s.pending); i++ {
 		s.pending[i] = s.pending[i].newStale(s.pending[i].bounds)
 	}
@@ -366,14 +369,6 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 && reply.Differences[0].Digest.Entries.Count >= minConfirmedCount {
 		s.addWitness(reply.Source)
 	}
-	// The session waits for its turn before it scans again.
-	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 {
-		if deficit := reply.Differences[0].Digest.Entries.Count - r.localCount; deficit > pageSize {
-			s.lastLoad = maxRoundLoad
-		} else if deficit < -pageSize {
-			s.lastLoad = maxComparisonLoad
-		}
-	}
 	if keys := s.selectKeys(reply); keys != s.Local.Keys {
 		s.Local.Keys, s.bounds = keys, record.NewPrefixRange(keys.GetEnclosingPrefix())
 		s.pending = []difference{{bounds: s.bounds}}
@@ -386,7 +381,12 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 		if !s.proceed(err) {
 			return
 		}
-		s.setPending(differences, s.pending)
-		s.pushMissing(r, reply.Missing, s.startRound)
+		s.decodeSketches(r, differences, func() {
+			if s.CanPull && s.RoundCount == 1 && len(differences) == 1 { // the session waits for its turn before it scans again
+				s.lastLoad = differences[0].estimateLoad()
+			}
+			s.setPending(differences, s.pending)
+			s.pushMissing(r, reply.Missing, s.startRound)
+		})
 	})
 }

@@ -48,9 +48,10 @@ func (d *leaseDictionary) add(symbol uint64, lease *knownLease) {
 
 // streams is what the sessions of one catch-up share. The zero value is that of an idle server.
 type streams struct {
-	dictionary *leaseDictionary
-	witnesses  []*witness
-	useTime    time.Duration
+	dictionary     *leaseDictionary
+	witnesses      []*witness
+	witnessBackoff witnessBackoff
+	useTime        time.Duration
 }
 
 // useStreams keeps the state of the streams for another streamStateTimeout.

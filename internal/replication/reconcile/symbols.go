@@ -78,6 +78,8 @@ type inventory struct {
 	symbols    []uint64
 	hasSymbols bool
 	leases     sketch.Set
+	// builder, if not nil, gets the symbols instead.
+	builder *sketch.Builder
 }
 
 var inventoryPool = sync.Pool{New: func() any { return &inventory{} }}
@@ -107,9 +109,26 @@ func (v *inventory) addBatch(batch *store.FingerprintBatch) {
 			v.symbols, v.minExpiry = append(v.symbols, symbol), min(v.minExpiry, batch.Leases[i].Expiry)
 		}
 	}
+	if v.builder != nil {
+		v.builder.AddAll(v.symbols)
+	}
 	if !v.hasSymbols {
 		v.symbols = v.symbols[:0]
 	}
+}
+
+// summary describes the local records of a range at the time of one scan.
+type summary struct {
+	digest    wire.Digest
+	minExpiry int64
+	// sketch has the form that cellCount asks for. It is nil if that is 0.
+	sketch    *sketch.Sketch
+	cellCount int
+}
+
+// newSummary needs an inventory that has its symbols.
+func (v *inventory) newSummary(cellCount int) summary {
+	return summary{v.digest, v.minExpiry, sketch.New(v.symbols, cellCount), cellCount}
 }
 
 func countSymbols(digest wire.Digest) int { return digest.Entries.Count + digest.Leases.Count }

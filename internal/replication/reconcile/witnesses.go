@@ -26,6 +26,8 @@ const (
 	// witnessTimeoutDivisor shortens the request timeout, since verifying a page takes only about 150 ms.
 	witnessTimeoutDivisor = 4
 	maxWitnessCount       = 256
+	// maxSkippedPageCount bounds the pages that are verified without asking, after pages that the witnesses have not confirmed.
+	maxSkippedPageCount = 31
 )
 
 // witness is a source of the present catch-up, which can confirm the pages of the others.
@@ -35,6 +37,26 @@ type witness struct {
 	credential *view.View
 	// failureCount is the pages since the last one that it has mostly confirmed.
 	failureCount int
+}
+
+// witnessBackoff saves the calls to witnesses while their stores differ so widely, as under bulk writes, that they confirm little.
+type witnessBackoff struct {
+	// pageCount is the length of the latest series of skipped pages, and remainingCount what is left of it.
+	pageCount, remainingCount int
+}
+
+// shouldSkipPage reports whether the next page is verified without witnesses.
+func (b *witnessBackoff) shouldSkipPage() bool {
+	isSkipped := b.remainingCount > 0
+	b.remainingCount = max(b.remainingCount-1, 0)
+	return isSkipped
+}
+
+func (b *witnessBackoff) recordPage(isMostlyConfirmed bool) {
+	if b.pageCount = min(2*b.pageCount+1, maxSkippedPageCount); isMostlyConfirmed {
+		b.pageCount = 0
+	}
+	b.remainingCount = b.pageCount
 }
 
 // addWitness follows the first reply of a session that pulls many records.
@@ -88,14 +110,18 @@ type confirmation struct {
 func (s *Session) confirmPage(r *round, bounds record.Range, page *store.Page, done func(*confirmation)) {
 	records := page.Records
 	c := &confirmation{
-		session: s, bounds: bounds, page: page, witnessCounts: make([]int, len(records)), leaseWitnessCounts: make([]int, len(page.Leases)), done: done,
+		session: s, bounds: bounds, page: page, witnessCounts: make([]int, len(records)), leaseWitnessCounts: make([]int, len(page.Leases)),
 		request:     wire.Reconcile{Cutoff: r.cutoff, Salt: s.Router.Random().Uint64(), Purpose: s.purpose},
 		neededCount: s.Router.Network.GetQuorums().GetSourceQuorum() - 1,
 		unasked:     slices.DeleteFunc(slices.Clone(s.streams.witnesses), func(w *witness) bool { return w.endpoint.ID == s.Server.ID }),
 	}
-	if len(records) < minConfirmedCount || len(c.unasked) < c.neededCount {
+	if len(records) < minConfirmedCount || len(c.unasked) < c.neededCount || s.streams.witnessBackoff.shouldSkipPage() {
 		done(c)
 		return
+	}
+	c.done = func(*confirmation) {
+		s.streams.witnessBackoff.recordPage(2*len(c.listDoubted()) < len(records))
+		done(c)
 	}
 	s.Router.Random().Shuffle(len(c.unasked), func(i, j int) { c.unasked[i], c.unasked[j] = c.unasked[j], c.unasked[i] })
 	slices.SortStableFunc(c.unasked, func(a, b *witness) int { return a.failureCount - b.failureCount })

@@ -43,7 +43,10 @@ type stepQueue struct {
 	takenCount int
 }
 
-type step struct{ work, done func() }
+type step struct {
+	work, done func()
+	queue      *stepQueue
+}
 
 func (s *Scheduler) newExecutor(minConcurrency int, getPause func(now time.Duration) time.Duration, offload func(work, done func())) *executor {
 	e := &executor{scheduler: s, minConcurrency: minConcurrency, getPause: getPause, offload: offload}
@@ -57,7 +60,7 @@ func (e *executor) addStep(keyspace *Budget, rank int, work, done func()) {
 		index, e.queues = len(e.queues), append(e.queues, &stepQueue{keyspace: keyspace, rank: rank})
 	}
 	queue := e.queues[index]
-	if queue.steps = append(queue.steps, step{work, done}); len(queue.steps) == 1 {
+	if queue.steps = append(queue.steps, step{work, done, queue}); len(queue.steps) == 1 {
 		queue.takenCount = e.takenCount
 	}
 	e.startTurns()
@@ -97,25 +100,32 @@ func (e *executor) startTurns() {
 			s.probeDelay()
 			return
 		}
-		stepCount := 1
-		if s.HasLateReads() {
-			stepCount = min(len(queue.steps), maxTurnStepCount)
-		}
-		e.startTurn(queue, stepCount)
+		e.startTurn(queue)
 	}
 }
 
-// startTurn runs up to stepCount steps of queue in one piece of offloaded work, and puts the others back.
-func (e *executor) startTurn(queue *stepQueue, stepCount int) {
-	steps, doneCount := slices.Clone(queue.steps[:stepCount]), 0
-	clear(queue.steps[:stepCount])
+// startTurn runs the next steps, beginning with the first of queue, in one piece of offloaded work. It puts back those that do not fit.
+func (e *executor) startTurn(queue *stepQueue) {
+	var steps []step
+	maxCount, doneCount := 1, 0
+	if e.scheduler.HasLateReads() {
+		maxCount = maxTurnStepCount
+	}
+	for ; queue != nil && len(steps) < maxCount; queue = e.selectQueue() {
+		count := min(len(queue.steps), maxCount-len(steps))
+		steps = append(steps, queue.steps[:count]...)
+		clear(queue.steps[:count])
+		queue.steps = queue.steps[count:]
+	}
 	e.runningCount, e.takenCount = e.runningCount+1, e.takenCount+1
-	queue.steps, queue.takenCount = queue.steps[stepCount:], e.takenCount
+	steps[0].queue.takenCount = e.takenCount
 	e.offload(func() { doneCount = e.runSteps(steps) }, func() {
-		if e.runningCount--; doneCount < len(steps) {
-			queue.steps, queue.takenCount = slices.Concat(steps[doneCount:], queue.steps), e.takenCount
+		e.runningCount--
+		for _, unfinished := range slices.Backward(steps[doneCount:]) {
+			unfinished.queue.steps = slices.Insert(unfinished.queue.steps, 0, unfinished)
 		}
 		for _, finished := range steps[:doneCount] {
+			finished.queue.takenCount = e.takenCount
 			finished.done()
 		}
 		e.startTurns()
