@@ -233,7 +233,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	}
 	s.router.Call(r.server, request, options, func(reply wire.Message, err error) {
 		if stored, isStored := reply.(*wire.StoreReply); isStored {
-			if s.throttle.addHoldTime(stored.HoldMilliseconds); r.size > MaxUnthrottledSize {
+			if s.throttle.addHoldTime(sendTime, stored.HoldMilliseconds); r.size > MaxUnthrottledSize {
 				s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
 			}
 		}

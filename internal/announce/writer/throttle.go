@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -38,6 +39,8 @@ const (
 	minQueueSampleCount = 3
 	// holdSampleCount is the replies, about those of two regions, in which holdTime falls to a third.
 	holdSampleCount = 64
+	// linkSampleCount is about the replies in linkRoundTrip.
+	linkSampleCount = 16
 	// maxHoldTime bounds the delay that a slow server adds to the retransmissions to the others.
 	maxHoldTime = time.Second
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
@@ -76,6 +79,8 @@ type Throttle struct {
 	answeredTime time.Duration
 	// holdTime is about the longest time that one of the last Stores has spent in its server.
 	holdTime time.Duration
+	// linkRoundTrip is the mean of the rest of their round trips.
+	linkRoundTrip time.Duration
 }
 
 // NewThrottle takes a function that returns the rate limit in bytes per second, or 0 for none.
@@ -164,11 +169,17 @@ func (t *Throttle) updateRate() {
 
 // releaseWhenOverdue keeps slow or silent servers from filling the window. If no later
 // request has been answered by then, the link is full, and the window shrinks by size.
+// While servers keep requests for longer than the links do, a request leaves the window when its reply would otherwise have come.
 func (t *Throttle) releaseWhenOverdue(server identity.Endpoint, size int, releaseWindow func()) (release func()) {
 	sendTime := t.router.Uptime()
 	roundTrip := max(min(t.router.GetOverdueDelay(server), t.router.Network.RequestTimeout/8), t.meter.baselines[server])
-	cancelTimer := t.router.AfterFunc(overdueMargin+2*roundTrip, func() {
-		if t.answeredTime < sendTime && t.hasWaiters() {
+	delay := overdueMargin + 2*roundTrip
+	isHeld := t.holdTime > max(t.linkRoundTrip, flow.PromptDelay) && t.linkRoundTrip < delay
+	if isHeld {
+		delay = max(t.linkRoundTrip, targetQueueDelay)
+	}
+	cancelTimer := t.router.AfterFunc(delay, func() {
+		if !isHeld && t.answeredTime < sendTime && t.hasWaiters() {
 			t.setLimit(t.limit - size)
 		}
 		releaseWindow()
@@ -218,7 +229,10 @@ func (t *Throttle) addDelivery(server identity.Endpoint, sendTime time.Duration,
 }
 
 // addHoldTime takes the reply to any Store.
-func (t *Throttle) addHoldTime(holdMilliseconds uint32) {
+func (t *Throttle) addHoldTime(sendTime time.Duration, holdMilliseconds uint32) {
+	sample := t.getLinkRoundTrip(sendTime, holdMilliseconds)
+	t.linkRoundTrip = cmp.Or(t.linkRoundTrip, sample)
+	t.linkRoundTrip += (sample - t.linkRoundTrip) / linkSampleCount
 	t.holdTime = max(t.holdTime-t.holdTime/holdSampleCount, min(time.Duration(holdMilliseconds)*time.Millisecond, maxHoldTime))
 }
 

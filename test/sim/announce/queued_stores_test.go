@@ -92,3 +92,39 @@ func TestIntentUnderAStaleViewIsFollowedByNoComparison(t *testing.T) {
 		t.Errorf("the provider sent %d Extends before its first Store, expected none", counts.extendCount)
 	}
 }
+
+// A quarter of the replies are late, which keeps the window near its floor.
+func TestTimeInServersDoesNotOccupyTheWindow(t *testing.T) {
+	const callCount, idCount, holdTime = 8, 300, 200 * time.Millisecond
+	t.Parallel()
+	measureCalls := func(holdTime time.Duration) time.Duration {
+		n := simtest.NewSeededNetwork(t, 1, 100, 0, simtest.UseProductionLifetime)
+		n.Store(n.OldClient, idCount)
+		n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
+			if to == n.OldClient.Endpoint && n.Random().IntN(4) == 0 {
+				return 40 * time.Millisecond, true
+			}
+			return 5 * time.Millisecond, true
+		}
+		for _, server := range n.GetServers() {
+			server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+				server.Peer.HandleRequest(caller, request, func(reply wire.Message) {
+					if stored, isStored := reply.(*wire.StoreReply); isStored {
+						stored.HoldMilliseconds += uint32(holdTime.Milliseconds())
+						server.Host.AfterFunc(holdTime, func() { send(reply) })
+					} else {
+						send(reply)
+					}
+				})
+			}))
+		}
+		startTime := n.Elapsed()
+		for range callCount {
+			n.Store(n.OldClient, idCount)
+		}
+		return n.Elapsed() - startTime
+	}
+	if duration, maxDuration := measureCalls(holdTime), measureCalls(0)*3/2+callCount*holdTime; duration > maxDuration {
+		t.Errorf("%d calls took %v, expected at most %v", callCount, duration, maxDuration)
+	}
+}
