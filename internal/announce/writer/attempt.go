@@ -55,6 +55,9 @@ type regionAttempt struct {
 	// number counts the attempts for these records, from 1.
 	number        int
 	intentHistory IntentHistory
+	// createTime precedes the intent. supersededCount is the earlier attempts in a row that had other views.
+	createTime      time.Duration
+	supersededCount int
 	// intent is nil if the attempt has needed none, and failedIntent unless it has left a record without a deadline.
 	intent, failedIntent *Intent
 	// settled has the settled servers that acknowledged them under view, in this

@@ -290,6 +290,9 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentHistory: previous.intentHistory, settled: map[identity.PeerID]bool{}, canPush: true, hasSentRecords: previous.hasSentRecords}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.CallTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled, hasManyRecords: len(w.Records) > MaxUrgentCount}
+	if a.createTime = w.Router.Uptime(); previous.view != nil && v != previous.view {
+		a.supersededCount = previous.supersededCount + 1
+	}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}
@@ -385,7 +388,12 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	case w.Router.Uptime() >= w.deadline || w.IsExpired():
 		done()
 	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
-		retryInTurn()
+		// Views can change faster than attempts end, and each attempt asks every server of its region.
+		if delay := a.createTime + getRetryDelay(w.Router, a.supersededCount) - w.Router.Uptime(); a.supersededCount > 0 && delay > 0 {
+			w.Router.AfterFunc(delay, retryInTurn)
+		} else {
+			retryInTurn()
+		}
 	case isTooSmall && !awaitsStepBack || w.IsBestEffort && w.Router.IsConnected():
 		done()
 	default:
