@@ -361,7 +361,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [355](bug-355-withdrawal-waits-for-departed-v2.md) | withdrawals stayed pending for good after v2's last server had left | fixed |
 | [356](bug-356-fragmented-renewal-stalls-writes.md) | a fragmented renewal stalled all writes | fixed |
 | [357](bug-357-abandoned-withdrawals-stay-queued.md) | withdrawals whose callers had left stayed queued without a bound | fixed |
-| [358](bug-358-concurrent-lists-send-each-others-ids.md) | concurrent lists each send the ids of all others | open |
+| [358](bug-358-concurrent-lists-send-each-others-ids.md) | concurrent lists each send the ids of all others | fixed |
 | [359](bug-359-withdrawn-keys-truncate-replies.md) | a bulk withdrawal slowed every lookup | fixed |
 | [360](bug-360-lowered-lifetime-disables-filters.md) | joiners had no filter coverage after a lowered lifetime | fixed |
 | [361](bug-361-small-past-disables-filters.md) | a network that had been small had no filter coverage | fixed |

@@ -169,6 +169,7 @@ func (b *Bulk) sweep(ids segment, isRenewal bool, done func()) {
 		return
 	}
 	s := &sweep{provider: b.provider, area: backlog.NewSerialArea(ids.bounds.First, ids.bounds.Last), members: ids.members, isRenewal: isRenewal, timeout: b.timeout}
+	s.hasOtherItems = uint64(ids.count) <= ids.bounds.Last-ids.bounds.First
 	processedCount := b.progress.ProcessedCount
 	s.onProgress = func() {
 		b.progress.ProcessedCount = max(b.progress.ProcessedCount, processedCount+s.getProcessedCount())

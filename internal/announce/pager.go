@@ -31,6 +31,8 @@ type pager struct {
 	version  keyspace.Version
 	// serials selects the items.
 	serials record.SerialRange
+	// members, if not nil, selects among those. The leases cover the others too.
+	members serialSet
 	// lastOffset ends the last page.
 	lastOffset uint64
 
@@ -58,7 +60,7 @@ func (g *pager) newArea(offsets backlog.OffsetRange) backlog.Area {
 }
 
 func (g *pager) isSelected(item store.Provided) bool {
-	return g.serials.First <= item.Serial && item.Serial <= g.serials.Last
+	return g.serials.First <= item.Serial && item.Serial <= g.serials.Last && (g.members == nil || g.members.contains(item.Serial))
 }
 
 // seek finds the first selected item from start onwards.

@@ -19,8 +19,10 @@ type sweep struct {
 	provider *Provider
 	area     backlog.Area
 	// members, if not nil, is the items that count in the results.
-	members   serialSet
-	isRenewal bool
+	members serialSet
+	// hasOtherItems means that area may have items of other calls. A first announce omits those.
+	hasOtherItems bool
+	isRenewal     bool
 	// isBackground is as in writer.Write.
 	isBackground bool
 	timeout      time.Duration
@@ -88,6 +90,9 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	if s.area.Offsets != backlog.AllOffsets && p.getConverter(version) != nil { // those ids have their conversions
 		g.indexLimit = p.lastSerial
 	}
+	if s.hasOtherItems && !isRenewal { // holders' digests count all that the leases cover
+		g.members = s.members
+	}
 	// A page keeps its slot until it waits only for slow servers, and its memory until it ends.
 	slots, pages := flow.NewPipeline(maxPageSize+1), flow.NewPipeline(2*maxPageSize+1)
 	finish := func() { pages.Close(func() { p.Router.AfterFunc(0, done) }) }
@@ -99,7 +104,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 			return
 		}
 		offsets, number, states := backlog.OffsetRange{First: cursor, Last: g.lastOffset}, p.backlog.GetNumber(), p.getReplacedStates(version)
-		if g.indexLimit != 0 {
+		if g.indexLimit != 0 || g.members != nil { // the page may lack items of its area
 			states = 0
 		}
 		writePage := func(loaded *page, err error) {

@@ -3,9 +3,7 @@ package announce_test
 import (
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -80,30 +78,6 @@ func TestAnnounceIsStoredAfterTwoReplacementsInASmallNetwork(t *testing.T) {
 	knownbug.ExpectFailure(t, 10, func(t testing.TB) {
 		if !results[0].IsStored {
 			t.Errorf("the announce returned %+v, expected STORED", results[0])
-		}
-	})
-}
-
-func TestConcurrentListsSendEachEntryOnce(t *testing.T) {
-	const serverCount, chunkCount = 8, 2
-	n := simtest.NewNetwork(t, serverCount, 0, simtest.UseProductionLifetime)
-	provider := n.OldClient.Peer.GetProvider()
-	bulks := []*announce.Bulk{provider.NewBulk(0, func(announce.Progress) {}), provider.NewBulk(0, func(announce.Progress) {})}
-	for range chunkCount {
-		for _, bulk := range bulks {
-			n.AddToBulk(bulk, n.NewContents(announce.MaxCallSize/chunkCount+1))
-		}
-	}
-	traffic, storedCount := n.ObserveWrites(n.OldClient), 0
-	for _, bulk := range bulks {
-		bulk.Flush(func(progress announce.Progress, _ error) { storedCount += progress.StoredCount })
-	}
-	if !n.WaitUntil(time.Minute, func() bool { return storedCount == n.ContentCount }) {
-		t.Fatalf("%d of %d ids are stored", storedCount, n.ContentCount)
-	}
-	knownbug.ExpectFailure(t, 358, func(t testing.TB) {
-		if expectedCount := serverCount * n.ContentCount; traffic.EntryCount > expectedCount {
-			t.Errorf("the provider sent %d entries, expected %d", traffic.EntryCount, expectedCount)
 		}
 	})
 }

@@ -197,3 +197,25 @@ func TestConversionsOfALongStreamDelayNoRenewal(t *testing.T) {
 	n.AddToBulk(n.OldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}), n.NewContents(10_000))
 	n.ExpectFindableFor(2*n.Config.RecordLifetime, early)
 }
+
+func TestConcurrentListsSendEachEntryOnce(t *testing.T) {
+	const serverCount, chunkCount = 8, 2
+	n := simtest.NewNetwork(t, serverCount, 0, simtest.UseProductionLifetime)
+	provider := n.OldClient.Peer.GetProvider()
+	bulks := []*announce.Bulk{provider.NewBulk(0, func(announce.Progress) {}), provider.NewBulk(0, func(announce.Progress) {})}
+	for range chunkCount {
+		for _, bulk := range bulks {
+			n.AddToBulk(bulk, n.NewContents(announce.MaxCallSize/chunkCount+1))
+		}
+	}
+	traffic, storedCount := n.ObserveWrites(n.OldClient), 0
+	for _, bulk := range bulks {
+		bulk.Flush(func(progress announce.Progress, _ error) { storedCount += progress.StoredCount })
+	}
+	if !n.WaitUntil(time.Minute, func() bool { return storedCount == n.ContentCount }) {
+		t.Fatalf("%d of %d ids are stored", storedCount, n.ContentCount)
+	}
+	if expectedCount := serverCount * n.ContentCount; traffic.EntryCount > expectedCount {
+		t.Errorf("the provider sent %d entries, expected %d", traffic.EntryCount, expectedCount)
+	}
+}
