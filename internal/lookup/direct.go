@@ -139,14 +139,10 @@ func (s *directSearch) startWalk(approaches bool) {
 			state := s.getServer(to)
 			state.hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
-			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly() && (s.view == nil || s.router.IsOutgrown(s.view))) && s.isBestViewSource(to, s.getViewRaceWidth(to))
 			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) && !state.isFetching && !state.isPaging {
 				query.Read = s.lookup.newRead()
 			}
-			// A view takes several packets, and the loss of one must not delay a page.
-			if s.prepareQuery(to, query, needsView && query.Read == nil); needsView && query.Read != nil {
-				s.requestView(to)
-			}
+			s.prepareWalkQuery(to, query, mayBeInRegion)
 		},
 		OnReply: func(from identity.Endpoint, query *routing.Query, reply *routing.Reply, err error) {
 			s.handleReply(from, query, reply, err, nil)

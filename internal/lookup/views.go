@@ -34,11 +34,31 @@ func (s *directSearch) requestView(from identity.Endpoint) {
 }
 
 // isBestViewSource reports whether fewer than width other requests should bring the view as soon
-// as one to server. A view is larger than all else in a reply, so an overdue request
-// is repeated only once some server has replied.
-func (s *directSearch) isBestViewSource(server identity.Endpoint, width int) bool {
+// as one to server. A view is larger than all else in a reply, so an overdue request is repeated only
+// once some server has replied. Under load it is probably queued, so at most maxOverdueCount may be overdue.
+func (s *directSearch) isBestViewSource(server identity.Endpoint, width, maxOverdueCount int) bool {
+	overdueCount := s.viewRequests.CountOverdue(s.router)
+	if s.isUnderLoad() {
+		return overdueCount <= maxOverdueCount && s.viewRequests.CountRivals(s.router, s.router.Network.RequestTimeout) == 0
+	}
 	roundTrip, _ := s.router.EstimateRoundTrip(server)
-	return s.viewRequests.CountRivals(s.router, roundTrip) < width && (s.lookup.hasReply || s.viewRequests.CountOverdue(s.router) == 0)
+	return s.viewRequests.CountRivals(s.router, roundTrip) < width && (s.lookup.hasReply || overdueCount == 0)
+}
+
+// isUnderLoad reports whether further requests would cost more time than they may save.
+func (s *directSearch) isUnderLoad() bool {
+	return s.lookup.mayBeQueued() || s.router.HasOverloadSigns()
+}
+
+// prepareWalkQuery makes a query of a walk, or one beside it, ask for the view if that is due.
+func (s *directSearch) prepareWalkQuery(to identity.Endpoint, query *routing.Query, mayBeInRegion bool) {
+	needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly() && (s.view == nil || s.router.IsOutgrown(s.view))) &&
+		s.isBestViewSource(to, s.getViewRaceWidth(to), 0)
+	// A view takes several packets, and the loss of one must not delay a page. Under load a second call costs more.
+	isSeparate := needsView && query.Read != nil && !s.isUnderLoad()
+	if s.prepareQuery(to, query, needsView && !isSeparate); isSeparate {
+		s.requestView(to)
+	}
 }
 
 // fetchView asks a server that has announced a newer view for it.
@@ -47,7 +67,7 @@ func (s *directSearch) fetchView() {
 		if s.view != nil && source.epoch <= s.view.Epoch {
 			return true
 		}
-		if !s.needsViewEarly() || !s.isBestViewSource(source.endpoint, 1) {
+		if !s.needsViewEarly() || !s.isBestViewSource(source.endpoint, 1, 1) {
 			return false
 		}
 		s.requestView(source.endpoint)

@@ -41,3 +41,21 @@ func (s Samples[T]) GetMedian() T {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
 }
+
+// GetLatest returns the last value added to samples that are not empty.
+func (s Samples[T]) GetLatest() T { return s[len(s)-1].value }
+
+// CountMissing returns how many further servers must report at least minValue to raise the median to it.
+func (s Samples[T]) CountMissing(minValue T) (count int) {
+	for ; ; count++ {
+		kept, lowCount := s[max(len(s)+count-maxSampleCount, 0):], 0
+		for i := range kept {
+			if kept[i].value < minValue {
+				lowCount++
+			}
+		}
+		if 2*lowCount < len(kept)+count {
+			return count
+		}
+	}
+}

@@ -62,5 +62,5 @@ func (p *Peer) revalidateOwnRegion() {
 		return
 	}
 	p.heartbeat.isResolving = true
-	p.Router.RevalidateOwnRegion(func() { p.heartbeat.isResolving = false })
+	p.Router.CheckOwnView(keyspace.BaseVersion, func(bool) { p.heartbeat.isResolving = false })
 }

@@ -37,11 +37,6 @@ func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position
 	r.walkToView(WalkOptions{Version: version, Target: position}, done)
 }
 
-// RevalidateOwnRegion is Revalidate for the peer's own position in the base keyspace, as upkeep.
-func (r *Router) RevalidateOwnRegion(done func()) {
-	r.walkToView(WalkOptions{Version: keyspace.BaseVersion, Target: r.position, IsUpkeep: true}, func(*view.View, []identity.Endpoint) { done() })
-}
-
 func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identity.Endpoint)) *Walk {
 	version, position, onReply := options.Version, options.Target, options.OnReply
 	cached := r.Directory.FindView(version, position)

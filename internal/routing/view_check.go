@@ -24,15 +24,34 @@ func (r *Router) CheckView(version keyspace.Version, position keyspace.Position)
 	}
 	r.checkedViews[cached] = true
 	endCheck := func() { delete(r.checkedViews, cached) }
+	r.confirmView(WalkOptions{Version: version, Target: position}, func(hasReply bool) {
+		if hasReply && r.Directory.FindView(version, position) == cached {
+			r.AfterFunc(r.Network.RequestTimeout/viewCheckIntervalDivisor, endCheck)
+		} else {
+			endCheck()
+		}
+	})
+}
+
+// CheckOwnView is CheckView for the peer's own position, as upkeep. All peers need it at once
+// after an outage. done learns whether any server has replied.
+func (r *Router) CheckOwnView(version keyspace.Version, done func(hasReply bool)) {
+	r.confirmView(WalkOptions{Version: version, Target: r.position, IsUpkeep: true}, done)
+}
+
+// confirmView walks until a server has a newer view than the cached one, or quorum.MinHolderCount servers name that.
+func (r *Router) confirmView(options WalkOptions, done func(hasReply bool)) {
+	cached, confirmationCount := r.Directory.FindView(options.Version, options.Target), 0
 	var walk *Walk
-	confirmationCount := 0
-	walk = r.walkToView(WalkOptions{Version: version, Target: position, OnReply: func(_ identity.Endpoint, _ *Query, reply *Reply, _ error) {
-		if reply == nil || reply.Context.ViewEpoch != cached.Epoch || !walk.IsRunning() {
+	options.IsSerial = cached != nil
+	options.OnReply = func(_ identity.Endpoint, _ *Query, reply *Reply, _ error) {
+		if reply == nil || cached == nil || reply.Context.ViewEpoch != cached.Epoch || !walk.IsRunning() {
 			return
 		}
 		if confirmationCount++; confirmationCount == quorum.MinHolderCount {
 			walk.Stop()
-			r.AfterFunc(r.Network.RequestTimeout/viewCheckIntervalDivisor, endCheck)
+			done(true)
 		}
-	}, IsSerial: true}, func(*view.View, []identity.Endpoint) { endCheck() })
+	}
+	walk = r.walkToView(options, func(v *view.View, closest []identity.Endpoint) { done(v != cached || len(closest) > 0) })
 }

@@ -43,10 +43,10 @@ func (rb *Rebalancer) checkListingAfterRestart(retryCount int) {
 	case !rb.Member.IsListedInNewestView():
 		rb.PushOwnKeys()
 	default:
-		rb.Router.Revalidate(rb.Version, rb.Self.Position(), func(_ *view.View, closest []identity.Endpoint) {
+		rb.Router.CheckOwnView(rb.Version, func(hasReply bool) {
 			if !rb.Member.IsListedInNewestView() {
 				rb.checkListingAfterRestart(retryCount)
-			} else if len(closest) == 0 { // the routing table is still empty
+			} else if !hasReply { // the routing table is still empty
 				interval := rb.Router.Network.RenewInterval
 				rb.Router.AfterFunc(flow.GetBackoff(interval/16, interval, retryCount), func() { rb.checkListingAfterRestart(retryCount + 1) })
 			}
