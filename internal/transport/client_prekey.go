@@ -37,7 +37,7 @@ type outboundPrekeySession struct {
 	expiry    time.Time
 	// secrets are those of the session.
 	secrets *sessionSecrets
-	// isVerified means that a batch has shown the signature of prekey to be valid.
+	// isVerified means that a batch or an earlier session has shown the signature of prekey to be valid.
 	isVerified atomic.Bool
 	// fields is set by outboundHandshake.preparation, unless prekey is unusable.
 	fields *prekeyFields
@@ -80,6 +80,7 @@ func (c *client) selectCallSession(call *outboundCall, now time.Time) *outboundS
 	session.handshake = &outboundHandshake{to: call.to, prekeySession: &outboundPrekeySession{
 		prekey: call.options.Prekey, ephemeral: ephemeral, expiry: now.Add(PrekeySessionLifetime), secrets: &session.sessionSecrets,
 	}}
+	session.handshake.prekeySession.isVerified.Store(c.verified.contains(call.to.ID, &call.options.Prekey))
 	c.prekeySessions.addSession(call.to, session, now)
 	return session
 }
@@ -100,9 +101,11 @@ func (p *outboundPrekeySession) prepare(network identity.NetworkID, server ident
 // verifyPrekeys checks the prekeys of contacts together, in half the time. If one is forged,
 // each is checked again when its session is prepared.
 func (c *client) verifyPrekeys(contacts []firstContact) {
-	messages := make([]identity.SignedMessage, len(contacts))
-	for index, contact := range contacts {
-		messages[index] = contact.handshake.prekeySession.prekey.NewSignedMessage(c.network, contact.handshake.to.ID)
+	messages := make([]identity.SignedMessage, 0, len(contacts))
+	for _, contact := range contacts {
+		if session := contact.handshake.prekeySession; !session.isVerified.Load() {
+			messages = append(messages, session.prekey.NewSignedMessage(c.network, contact.handshake.to.ID))
+		}
 	}
 	if identity.VerifyBatch(messages) {
 		for _, contact := range contacts {
@@ -125,9 +128,12 @@ func (c *client) erasePrekeySessions() {
 	}
 }
 
-// recordPrekeyReply starts a handshake if the server of session is called often. It needs the lock.
+// recordPrekeyReply remembers the prekey of session, and starts a handshake if its server is called often. It needs the lock.
 func (c *client) recordPrekeyReply(session *outboundSession) {
 	to, prekeySession := session.handshake.to, session.handshake.prekeySession
+	if prekeySession.replyCount == 0 { // a session has keys only if its prekey is valid
+		c.verified.add(to.ID, &prekeySession.prekey)
+	}
 	if prekeySession.replyCount++; c.contacts.AddReply(to.ID, prekeySession.replyCount, workqueue.ReadClock()) {
 		c.startHandshake(to)
 	}

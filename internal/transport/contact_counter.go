@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// frequentSessionCount prekey sessions have cost more than a handshake.
-	frequentSessionCount = 3
+	// frequentSessionCount prekey sessions have cost more than a handshake, with its packets and wake-ups.
+	frequentSessionCount = 6
 	// frequentReplyCount exceeds the calls of a lookup to one server.
 	frequentReplyCount = 8
 )

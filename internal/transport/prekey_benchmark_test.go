@@ -32,7 +32,7 @@ func BenchmarkLookupContacts(b *testing.B) {
 				if name != "session" {
 					purgeSessions(client)
 					purgePrekeySessions(client)
-					client.client.contacts = ContactCounter{}
+					client.client.contacts, client.client.verified = ContactCounter{}, verifiedPrekeys{}
 				}
 				var calls sync.WaitGroup
 				calls.Add(serverCount)

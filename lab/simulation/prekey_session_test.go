@@ -40,8 +40,10 @@ func TestCallWithAPrekeySkipsTheHandshake(t *testing.T) {
 		prekey := server.linked.GetPrekey()
 		expectCost("a first contact", prekey, 1, 2)
 		server.linked.handler = paddedReplier(1000)
-		expectCost("a contact with an unexpectedly long reply", prekey, 2, 4)
-		expectCost("a third contact, which starts a handshake", prekey, 2, 6)
+		for range 4 {
+			expectCost("a contact with an unexpectedly long reply", prekey, 2, 4)
+		}
+		expectCost("a sixth contact, which starts a handshake", prekey, 2, 6)
 		expectCost("a contact after that handshake", prekey, 1, 2)
 		w.cluster.Run(sessionLifetime)
 		restartHost(w, server)
