@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/wayfern/wayfern/lab/fleet/worker"
 	"github.com/wayfern/wayfern/lab/world"
@@ -23,11 +24,20 @@ func ServeIfWorker() {
 	if len(os.Args) != 2 || os.Args[1] != workerArgument {
 		return
 	}
-	if err := worker.Serve(worker.NewService(), os.Stdin, os.Stdout); err != nil {
+	if err := worker.Serve(worker.NewService(), openInput(), os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "worker:", err)
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// openInput returns the standard input, for which the runtime's poller waits, as it does for a peer's HTTP
+// connections. A blocking read would hold the only thread of an idle worker until the monitor retakes it.
+func openInput() *os.File {
+	if syscall.SetNonblock(syscall.Stdin, true) != nil {
+		return os.Stdin
+	}
+	return os.NewFile(uintptr(syscall.Stdin), os.Stdin.Name())
 }
 
 // slot names a worker process: a machine's index and a number on that machine.
