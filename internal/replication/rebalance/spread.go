@@ -106,9 +106,10 @@ func (rb *Rebalancer) newSpreadComparison(newSession func(replica.Neighbor) *rec
 			return
 		}
 		session := newSession(n)
-		session.GetNeededKeys = rb.spread.getLostKeys
+		// All survivors spread at once, and would push the same records to a laggard. It pulls each once in its own spread.
+		session.GetNeededKeys, session.SkipsLaggard = rb.spread.getLostKeys, n.MissingShare == 0 && session.CanPush
 		rb.runRepairSession(session, func(result reconcile.Outcome) {
-			if !session.IsSkippedIfEmpty && result.HasMovedRecords() {
+			if !session.IsSkippedIfEmpty && (result.HasMovedRecords() || result.MissingShare > 0) {
 				rb.repair.raiseDemand(demandAll)
 			}
 			finish(result)

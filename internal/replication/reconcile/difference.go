@@ -101,17 +101,15 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 	if err := r.checkProgress(reply, pulled); err != nil {
 		return nil, err
 	}
-	remaining, isTruncated := reply.Differences, reply.IsTruncated || pulled.isCut
+	remaining, isTruncated, isRepeated := reply.Differences, reply.IsTruncated || pulled.isCut, false
 	for index, part := range r.parts {
 		switch d := r.locals[index].difference; {
 		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
 			differences, remaining = append(differences, d.newCompared(&remaining[0], r.cutoff)), remaining[1:]
 		case !part.IsListed:
 		case r.form == formSelection:
-			if d, err = s.advanceDecoded(d, r.locals[index].selected, pulled, isTruncated); err != nil {
-				return nil, err
-			}
-			differences = append(differences, d)
+			d = d.advanceDecoded(r.locals[index].selected, pulled, isTruncated)
+			differences, isRepeated = append(differences, d), isRepeated || d.stage == stageStale
 		case !isTruncated:
 		case pulled.last == nil || bytes.Compare(pulled.last[:], part.Range.Lower) < 0:
 			differences = append(differences, d)
@@ -127,7 +125,10 @@ func (s *Session) findDifferences(r *round, reply *wire.ReconcileReply, pulled *
 	if len(remaining) > 0 {
 		return nil, errors.New("the server's differences do not match the digests of the request")
 	}
-	return differences, nil
+	if isRepeated { // one replaced lease is absent from many ranges
+		err = s.countRepeat()
+	}
+	return differences, err
 }
 
 // decodeSketches subtracts the local sketches of r from those of its reply, and then runs next. That needs no scan
@@ -173,18 +174,18 @@ func (r *round) checkProgress(reply *wire.ReconcileReply, pulled *pulledPage) er
 }
 
 // advanceDecoded returns what remains of d after a reply to the selection of selected, which d no longer has.
-func (s *Session) advanceDecoded(d difference, selected []uint64, pulled *pulledPage, isTruncated bool) (difference, error) {
+func (d difference) advanceDecoded(selected []uint64, pulled *pulledPage, isTruncated bool) difference {
 	switch absent := pulled.listAbsent(selected); {
 	case isTruncated:
 		d.remoteOnly = append(absent, d.remoteOnly...)
 	case slices.ContainsFunc(absent, isLeaseSymbol):
 		// An absent entry has expired or was invalid, but a renewal may have replaced the lease.
-		return d.newStale(d.bounds), s.countRepeat()
+		return d.newStale(d.bounds)
 	}
 	if len(d.remoteOnly)+len(d.localOnly) == 0 {
 		d.stage = stageLeasesMoved
 	}
-	return d, nil
+	return d
 }
 
 // countRepeat fails once the server's leases have changed between two requests more often than renewals explain.

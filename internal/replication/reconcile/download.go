@@ -65,7 +65,7 @@ func (s *Session) acquireDownload(load int) bool {
 		return true
 	}
 	isWaiting, submit := false, s.downloads.selectWindow(load).Submit
-	if (s.HasPriority || s.resumeTime != 0) && s.RoundCount <= maxPriorityRoundCount {
+	if (s.HasPriority || s.resumeTime != 0) && s.RoundCount <= maxPriorityRoundCount || s.isLeading() {
 		submit = s.downloads.selectWindow(load).SubmitFirst
 	}
 	urgentCount := 0
@@ -80,6 +80,9 @@ func (s *Session) acquireDownload(load int) bool {
 			release()
 			s.startRound()
 			return
+		}
+		if s.leadEndTime == 0 {
+			s.leadEndTime = s.Router.Uptime() + streamTurnCount*s.Router.Network.RequestTimeout
 		}
 		if s.ticket = (downloadTicket{load, s.Router.Uptime() + s.Router.Network.RequestTimeout, release}); isWaiting {
 			s.startRound()
@@ -103,13 +106,19 @@ func (s *Session) renewDownload() bool {
 		load = min(load, maxComparisonLoad)
 	}
 	deadline := s.ticket.deadline
-	if s.downloads.urgentWaiterCount == 0 && s.isStreamingFast() {
+	if s.downloads.urgentWaiterCount == 0 && (s.isStreamingFast() || s.isLeading()) {
 		deadline += (streamTurnCount - 1) * s.Router.Network.RequestTimeout
 	}
 	if s.Router.Uptime() >= deadline && s.downloads.selectWindow(s.ticket.load).GetWaitingCount() > 0 {
 		s.releaseDownload()
 	}
 	return s.acquireDownload(load)
+}
+
+// isLeading reports whether s goes before the sessions that pull little, most of which then find nothing left. In
+// turns, each would compare its ranges while the difference is still large. A slow or faulty server leads for a limited time.
+func (s *Session) isLeading() bool {
+	return s.hasLargeDeficit && s.timeoutCount+s.busyCount == 0 && (s.leadEndTime == 0 || s.Router.Uptime() < s.leadEndTime)
 }
 
 // isStreamingFast reports whether the next range is streamed, from a server whose pages have grown.

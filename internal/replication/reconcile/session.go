@@ -87,7 +87,7 @@ type Session struct {
 	isStoreFull bool
 	// storing is the streamed page that is not durable yet, or nil.
 	storing *storingPage
-	// repeatCount is the ranges that were asked for again because a lease had changed.
+	// repeatCount is the replies after which ranges were asked for again because a lease had changed.
 	repeatCount int
 
 	StartTime time.Duration
@@ -111,6 +111,10 @@ type Session struct {
 	countTime time.Duration
 	// resumeTime is the end of the pause that the last reply has named, or 0.
 	resumeTime time.Duration
+	// hasLargeDeficit means that a reply has shown over a page more records than this server has.
+	hasLargeDeficit bool
+	// leadEndTime is 0 until the session's first ticket, and then bounds isLeading.
+	leadEndTime time.Duration
 	// lastLoad is the load of the latest round in the download queue.
 	lastLoad int
 	// busyCount and timeoutCount are the failures since the last reply.
@@ -385,6 +389,7 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 			if s.CanPull && s.RoundCount == 1 && len(differences) == 1 { // the session waits for its turn before it scans again
 				s.lastLoad = differences[0].estimateLoad()
 			}
+			s.hasLargeDeficit = s.hasLargeDeficit || s.CanPull && len(differences) == 1 && differences[0].estimateLoad() == maxRoundLoad
 			s.setPending(differences, s.pending)
 			s.pushMissing(r, reply.Missing, s.startRound)
 		})

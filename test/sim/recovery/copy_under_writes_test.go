@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
@@ -81,5 +82,25 @@ func TestPullsFromStoresThatAreBeingWrittenEnd(t *testing.T) {
 	t.Logf("%v for %d new entries: %+v", n.Elapsed()-startTime, addedCount, count)
 	if runningCount > 0 || count.requestCount > maxRequestCount || count.recordCount > addedCount {
 		t.Errorf("%d pulls are running after %+v, expected none after at most %d requests and %d records", runningCount, count, maxRequestCount, addedCount)
+	}
+}
+
+// The bulk writes have ended. A removal then makes all survivors compare their stores at once.
+func TestSpreadSendsALaggardEachRecordAboutOnce(t *testing.T) {
+	const sharedCount, missingCount, laggardCount = 4000, 2000, 5
+	n := simtest.NewNetwork(t, 20, 0, func(p *config.Parameters) { p.RepairInterval = time.Minute })
+	n.Run(2 * n.Config.MembershipLease)
+	servers := n.GetServers()
+	plantMany(n, sharedCount, servers)
+	plantMany(n, missingCount, servers[laggardCount:])
+	n.DiskDelay = func() time.Duration { return 20 * time.Millisecond }
+	count := countTransfers(n)
+	servers[len(servers)-1].Crash()
+	n.Run(n.Config.RepairInterval + n.Config.MembershipLease)
+	for _, laggard := range servers[:laggardCount] {
+		expectEntryCount(n, laggard, sharedCount+missingCount)
+	}
+	if t.Logf("%+v", *count); count.recordCount > laggardCount*missingCount*7/5 {
+		t.Errorf("repair sent %d records, expected about %d", count.recordCount, laggardCount*missingCount)
 	}
 }
