@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -157,13 +158,19 @@ func (s *sender) reserve(r *outboundRequest, entryCount int) {
 func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, size int, done func(*wire.ReserveReply, error)) {
 	sendTime := s.router.Uptime()
 	request.Context = s.router.Directory.NewContext(s.keyspace, nil, nil)
-	host.Call(s.router, server, &request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
+	options := host.CallOptions{Timeout: s.router.Network.RequestTimeout, SetupTime: new(atomic.Int64)}
+	host.CallWithOptions(s.router, server, &request, options, func(reply *wire.ReserveReply, err error) {
 		if err == nil {
 			s.router.Directory.Absorb(&reply.Context)
-			s.throttle.addSample(server, sendTime, reply.HoldMilliseconds, size)
+			s.throttle.addSample(server, skipSetup(sendTime, options), reply.HoldMilliseconds, size)
 		}
 		done(reply, err)
 	})
+}
+
+// skipSetup returns the uptime at which the last round trip of an answered call began. That of a handshake is no queue.
+func skipSetup(sendTime time.Duration, options host.CallOptions) time.Duration {
+	return sendTime + time.Duration(options.SetupTime.Load())
 }
 
 // sendThrottled sends a probe ahead of some requests. The reply to either shows that r has crossed the links.
@@ -227,14 +234,14 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	}
 	sendTime := s.router.Uptime()
 	// A write waits in its server for its turn and a sync, which the transport would take for a loss.
-	options := host.CallOptions{Timeout: timeout, RetransmissionDelay: r.minRetransmissionDelay + wire.GetGroupDelay(request)}
+	options := host.CallOptions{Timeout: timeout, RetransmissionDelay: r.minRetransmissionDelay + wire.GetGroupDelay(request), SetupTime: new(atomic.Int64)}
 	if r.isThrottled || s.hasManyRecords {
 		options.RetransmissionDelay = max(options.RetransmissionDelay, 2*s.throttle.holdTime)
 	}
 	s.router.Call(r.server, request, options, func(reply wire.Message, err error) {
 		if stored, isStored := reply.(*wire.StoreReply); isStored {
 			if s.throttle.addHoldTime(sendTime, stored.HoldMilliseconds); r.size > MaxUnthrottledSize {
-				s.throttle.addDelivery(r.server, sendTime, stored.HoldMilliseconds, r.size)
+				s.throttle.addDelivery(r.server, skipSetup(sendTime, options), stored.HoldMilliseconds, r.size)
 			}
 		}
 		release()

@@ -4,11 +4,9 @@ package writer
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -19,8 +17,6 @@ import (
 )
 
 const (
-	// RegionConcurrency bounds a write to about 160 requests in flight.
-	RegionConcurrency = 4
 	// MaxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
 	MaxBlindRepeatCount = 16
@@ -154,72 +150,6 @@ func newIndexes(count int) []int {
 		indexes[i] = i
 	}
 	return indexes
-}
-
-// sweep writes the records at indexes, which ascend by position. previous is their last attempt, or nil for those of Start.
-// A region makes room for the next once half of its servers have finished, so a slow server delays only its own copies.
-func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
-	slots, regions, isFirst := flow.NewPipeline(RegionConcurrency), flow.NewPipeline(math.MaxInt), previous == nil
-	if isFirst {
-		previous, w.hasQueuedRegions = &regionAttempt{}, true
-	}
-	finish := func() {
-		if isFirst {
-			w.endLingering()
-			slots.Close(w.OnMostlySent)
-		}
-		regions.Close(done)
-	}
-	var startNext func()
-	startRegion := func() {
-		first := w.Records[indexes[0]].Position
-		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
-			if !w.IsEnabled() {
-				finish()
-				return
-			}
-			prefix := GetSharedPrefix(first, v, closest)
-			count := 1
-			for count < len(indexes) && prefix.Contains(w.Records[indexes[count]].Position) {
-				count++
-			}
-			region := indexes[:count]
-			indexes = indexes[count:]
-			regions.Add(1, func(finishRegion func()) {
-				slots.Add(w.getRegionLoad(), func(releaseSlot func()) {
-					w.writeRegion(region, v, closest, previous, releaseSlot, func() {
-						releaseSlot()
-						finishRegion()
-					})
-				})
-			})
-			if len(indexes) == 0 {
-				finish()
-			} else {
-				slots.AwaitRoom(startNext)
-			}
-		})
-	}
-	startNext = func() {
-		switch {
-		case len(indexes) == 0 || w.shouldYield():
-			finish()
-		case isFirst && w.IsBackground:
-			w.Throttle.retries.waitForTurn(w.deadline, startRegion, finish)
-		default:
-			startRegion()
-		}
-	}
-	startNext()
-}
-
-// getRegionLoad returns the slots that the next region takes. While the servers' queues are too long to
-// wait in, further regions would only add Reserves.
-func (w *Write) getRegionLoad() int {
-	if w.Throttle.denials.isOverloaded(w.Router.Uptime()) {
-		return RegionConcurrency
-	}
-	return 1
 }
 
 func (w *Write) endLingering() {
