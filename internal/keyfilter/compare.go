@@ -112,22 +112,22 @@ func (s *Selection) ComputePart(bounds Range) Part {
 	return part
 }
 
-// AppendSplit appends parts that together have the range of whole, and similar shares of its count or of its width.
-func (s *Selection) AppendSplit(parts []Part, whole Part) []Part {
+// Split returns ranges that together have that of whole, and similar shares of its count or of its width.
+func (s *Selection) Split(whole Part) (ranges []Range) {
+	first := whole.First
 	if step := (whole.Last - whole.First + 1) / splitCount; whole.Count >= minEvenSplitCount && step > 0 {
-		for index := range Fingerprint(splitCount - 1) {
-			parts = append(parts, s.ComputePart(Range{whole.First + index*step, whole.First + (index+1)*step - 1}))
+		for ; len(ranges)+1 < splitCount; first += step {
+			ranges = append(ranges, Range{first, first + step - 1})
 		}
-		return append(parts, s.ComputePart(Range{whole.First + (splitCount-1)*step, whole.Last}))
+		return append(ranges, Range{first, whole.Last})
 	}
-	maxCount := max((whole.Count+splitCount-1)/splitCount, MaxUnsplitCount/2)
-	first, count, maxLength := whole.First, 0, len(parts)+splitCount
+	maxCount, count := max((whole.Count+splitCount-1)/splitCount, MaxUnsplitCount/2), 0
 	s.scan(whole.Range, func(entry Entry) bool {
 		if count == maxCount {
-			parts, first, count = append(parts, s.ComputePart(Range{first, entry.Fingerprint - 1})), entry.Fingerprint, 0
+			ranges, first, count = append(ranges, Range{first, entry.Fingerprint - 1}), entry.Fingerprint, 0
 		}
 		count++
-		return len(parts)+1 < maxLength
+		return len(ranges)+1 < splitCount
 	})
-	return append(parts, s.ComputePart(Range{first, whole.Last}))
+	return append(ranges, Range{first, whole.Last})
 }

@@ -91,7 +91,8 @@ func TestSplitPartsHaveTheDigestsOfTheirRanges(t *testing.T) {
 			walked.Count, walked.Hash = walked.Count+single.Count, walked.Hash+single.Hash
 			return true
 		})
-		for _, part := range selection.AppendSplit(nil, whole) {
+		for _, bounds := range selection.Split(whole) {
+			part := selection.ComputePart(bounds)
 			if expected := selection.ComputePart(Range{sum.Last + 1, part.Last}); part != expected {
 				t.Fatalf("a split of %d entries has the part %+v, expected %+v", count, part, expected)
 			}

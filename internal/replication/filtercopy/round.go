@@ -70,8 +70,8 @@ func newRound(local *keyfilter.Selection, pending []pendingRange, maxCellCount i
 		probes := next.newProbes(local)
 		if pending = pending[1:]; probes == nil {
 			var parts []pendingRange
-			for _, part := range local.AppendSplit(nil, local.ComputePart(next.Range)) {
-				parts = append(parts, pendingRange{Part: keyfilter.Part{Range: part.Range}})
+			for _, bounds := range local.Split(next.Part) {
+				parts = append(parts, pendingRange{Part: keyfilter.Part{Range: bounds}})
 			}
 			pending = slices.Concat(parts, pending)
 		}
