@@ -116,7 +116,7 @@ func TestRestartedServersCompareUnequalFiltersInFewCalls(t *testing.T) {
 	}
 }
 
-// The gap that awaits the lost server lasts, and each join causes another round of pulls.
+// The gap that awaits the lost server lasts. Each view change causes another round of pulls, so that its return ends the gap at once.
 func TestLastingFilterGapCausesFewCallsUnderChurn(t *testing.T) {
 	n := newCoveredNetwork(t, 16, simtest.UseProductionTimers)
 	servers := n.GetServers()
