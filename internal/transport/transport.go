@@ -87,7 +87,7 @@ type CallOptions struct {
 	// ExpectedRoundTrip, if not zero, times the first retransmission to a
 	// server that has not been measured.
 	ExpectedRoundTrip time.Duration
-	// ExpectedHandlingTime is added to the retransmission timeouts of a proven session.
+	// ExpectedHandlingTime is added to the retransmission timeouts of a proven session, or after the handshake if the call is Replayable.
 	ExpectedHandlingTime time.Duration
 	// ExpectedReplySize sizes the padding of a first flight without a token, so that a
 	// reply of up to this many bytes needs no second round trip.
