@@ -12,8 +12,8 @@ func TestOnlyALongRunOfLateReadsIsLasting(t *testing.T) {
 		expected             bool
 	}{
 		"late reads":       {0, 10 * time.Millisecond, true},
-		"brief dips":       {minCalmTime / 2, 10 * time.Millisecond, true},
-		"separate stalls":  {2 * minCalmTime, 10 * time.Millisecond, false},
+		"brief dips":       {lateTime / 4, 10 * time.Millisecond, true},
+		"separate stalls":  {2 * lateTime, 10 * time.Millisecond, false},
 		"dropped requests": {0, latenessMemory * 3 / 4, true},
 	} {
 		var shedder Shedder

@@ -23,7 +23,7 @@ const (
 	refusalWeight = repliesPerOperation / 2
 	refusalDelay  = 3 * LateDelay
 	// PreviewDelay is the time in queues that previews accept beyond that of whole lookups, so they get the servers first.
-	PreviewDelay = 2 * LateDelay
+	PreviewDelay = 3 * LateDelay
 	// previewReplyWeight is repliesPerOperation over the mean replies of a preview.
 	previewReplyWeight = 3
 	// longQueueDelay is above the peaks of a steady overload.

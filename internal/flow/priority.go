@@ -55,3 +55,14 @@ func (t Threshold) RefusesFirstReads() bool { return t.Refuses(FirstBand.Lowest)
 
 // IsLasting reports whether the server has been overloaded for OverloadDelay, which it marks by an odd threshold.
 func (t Threshold) IsLasting() bool { return t > Saturated && t%2 == 1 }
+
+// MarkLasting returns t, or its neighbor, with that result of IsLasting. It does not change 0 and Saturated.
+func (t Threshold) MarkLasting(isLasting bool) Threshold {
+	switch {
+	case t <= Saturated:
+		return t
+	case isLasting:
+		return t | 1
+	}
+	return t &^ 1
+}

@@ -19,7 +19,6 @@ const (
 type loadSample struct {
 	server    uint64
 	threshold Threshold
-	isLasting bool
 	expiry    time.Duration
 }
 
@@ -34,18 +33,20 @@ type LoadEstimate struct {
 	// Threshold ignores the highest samples, since a quorum needs all but 2 of 20 servers.
 	// Below MinLoadSampleCount it is the only sample, or 0.
 	Threshold Threshold
-	// IsLasting means that some server has been overloaded for OverloadDelay.
-	IsLasting   bool
-	SampleCount int
+	// SampleCount includes firstBandCount samples that refuse first reads.
+	SampleCount, firstBandCount int
 }
 
+// RefusesMostFirstReads reports whether most samples do.
+func (e LoadEstimate) RefusesMostFirstReads() bool { return 2*e.firstBandCount > e.SampleCount }
+
 // AddSample records the threshold in a reply or a refusal. server is a hash of its identity.
-func (l *ServerLoad) AddSample(server uint64, threshold Threshold, isLasting bool, now time.Duration) {
+func (l *ServerLoad) AddSample(server uint64, threshold Threshold, now time.Duration) {
 	index := slices.IndexFunc(l.samples[:], func(sample loadSample) bool { return sample.server == server })
 	if index < 0 {
 		index, l.nextIndex = l.nextIndex, (l.nextIndex+1)%loadSampleCount
 	}
-	l.samples[index] = loadSample{server, threshold, isLasting, now + loadSampleLifetime}
+	l.samples[index] = loadSample{server, threshold, now + loadSampleLifetime}
 }
 
 // GetEstimate takes a monotonic time.
@@ -55,7 +56,10 @@ func (l *ServerLoad) GetEstimate(now time.Duration) (estimate LoadEstimate) {
 		if now >= sample.expiry {
 			continue
 		}
-		estimate.SampleCount, estimate.IsLasting = estimate.SampleCount+1, estimate.IsLasting || sample.isLasting
+		estimate.SampleCount++
+		if sample.threshold.RefusesFirstReads() {
+			estimate.firstBandCount++
+		}
 		for index, next := 0, sample.threshold; index < len(highest) && next > 0; index++ {
 			highest[index], next = max(highest[index], next), min(highest[index], next)
 		}

@@ -22,7 +22,7 @@ func TestLoadEstimateIgnoresTheServersThatAQuorumCanSpare(t *testing.T) {
 		var load ServerLoad
 		for index, threshold := range test.thresholds {
 			for range 2 { // a server counts once
-				load.AddSample(uint64(index+1), threshold, false, time.Hour)
+				load.AddSample(uint64(index+1), threshold, time.Hour)
 			}
 		}
 		if threshold := load.GetEstimate(time.Hour).Threshold; threshold != test.expected {

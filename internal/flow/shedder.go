@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -12,14 +11,12 @@ const (
 	targetDelay = 60 * time.Millisecond
 	// maxShedDelay is that mean at the highest threshold. It is about half of the wait after which a request is dropped unread.
 	maxShedDelay = 360 * time.Millisecond
-	// onsetGain makes the threshold steeper until the overload has lasted. A sudden load would otherwise
-	// queue seconds of work, and a refusal in that time only pauses its lookup.
-	onsetGain = 3
+	// Until an overload has lasted, the threshold is Saturated up to minOnsetDelay, and then crosses FirstBand by maxOnsetDelay.
+	// So a spike costs nothing, and a sudden load, which would queue seconds of work, pauses all new lookups.
+	minOnsetDelay, maxOnsetDelay = 140 * time.Millisecond, 200 * time.Millisecond
 	// shedSmoothingTime is the time over which the mean is smoothed, and maxShedWeight the weight of a rare sample.
 	shedSmoothingTime = 100 * time.Millisecond
 	maxShedWeight     = 0.5
-	// minCalmTime with a mean below targetDelay ends an overload.
-	minCalmTime = time.Second
 	// minSuspension is the time without a request or a reply after which the server was idle or suspended.
 	minSuspension = 400 * time.Millisecond
 	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
@@ -42,9 +39,8 @@ type Shedder struct {
 	activityTime, resumeTime time.Duration
 	// latenessEnd is latenessMemory after the latest delay above the target.
 	latenessEnd time.Duration
-	// overloadStart and overloadTime are the first and the latest time of the present overload at which
-	// meanDelay was above targetDelay. overloadStart is 0 without an overload.
-	overloadStart, overloadTime time.Duration
+	// overloadTime rises while meanDelay is above targetDelay, up to twice OverloadDelay, and falls as fast otherwise.
+	overloadTime time.Duration
 	// readWork and otherWork count calls, and have decayed until workTime.
 	readWork, otherWork float64
 	workTime            time.Duration
@@ -88,38 +84,36 @@ func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
 // AddSample records the time from the arrival of a read to its reply or refusal, and returns the threshold for that reply.
 func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
 	delay = min(s.getOwnDelay(delay, now), 2*maxShedDelay)
-	if s.readWork++; now-s.sampleTime >= latenessMemory {
-		s.meanDelay, s.overloadStart = 0, 0
+	elapsed := max(now-s.sampleTime, 0)
+	if s.readWork, s.sampleTime = s.readWork+1, now; elapsed >= latenessMemory {
+		s.meanDelay, s.overloadTime, elapsed = 0, 0, 0
 	}
-	weight := min(float64(max(now-s.sampleTime, 0))/float64(shedSmoothingTime), maxShedWeight)
-	s.meanDelay, s.sampleTime = s.meanDelay+time.Duration(weight*float64(delay-s.meanDelay)), now
+	s.meanDelay += time.Duration(min(float64(elapsed)/float64(shedSmoothingTime), maxShedWeight) * float64(delay-s.meanDelay))
 	if s.meanDelay > targetDelay {
-		s.overloadStart, s.overloadTime = cmp.Or(s.overloadStart, now), now
-		return s.newThreshold(s.meanDelay, now)
-	}
-	if now-s.overloadTime > minCalmTime {
-		s.overloadStart = 0
+		s.overloadTime = min(s.overloadTime+elapsed, 2*OverloadDelay)
+	} else {
+		s.overloadTime = max(s.overloadTime-elapsed, 0)
 	}
 	if delay > targetDelay/2 {
-		return Saturated
+		return max(s.newThreshold(s.meanDelay), Saturated)
 	}
-	return 0
+	return s.newThreshold(s.meanDelay)
 }
 
 // GetThreshold returns the threshold for a request that has waited queueDelay. One that has met no queue is never refused.
 func (s *Shedder) GetThreshold(queueDelay, now time.Duration) Threshold {
-	if delay := min(s.getOwnDelay(queueDelay, now), s.meanDelay); delay > targetDelay {
-		return s.newThreshold(delay, now)
-	}
-	return 0
+	return s.newThreshold(min(s.getOwnDelay(queueDelay, now), s.meanDelay))
 }
 
-// newThreshold takes a delay above targetDelay. The lowest bit of the result is Threshold.IsLasting.
-func (s *Shedder) newThreshold(delay, now time.Duration) Threshold {
-	const levelCount = math.MaxUint8 / 2
-	share, lowest := float64(delay-targetDelay)/float64(maxShedDelay-targetDelay), Saturated+2
-	if now-s.overloadStart < OverloadDelay {
-		share, lowest = onsetGain*share, Saturated+1
+func (s *Shedder) newThreshold(delay time.Duration) Threshold {
+	isLasting := s.overloadTime >= OverloadDelay
+	lowest, minDelay, maxDelay := FirstBand.Lowest, minOnsetDelay, maxOnsetDelay
+	if isLasting {
+		lowest, minDelay, maxDelay = ListBand.Lowest, targetDelay, maxShedDelay
 	}
-	return lowest + 2*Threshold(min(share, 1)*(levelCount-1))
+	if delay <= minDelay {
+		return 0
+	}
+	share := min(float64(delay-minDelay)/float64(maxDelay-minDelay), 1)
+	return (Threshold(lowest) + Threshold(share*float64(FirstBand.Highest-lowest))).MarkLasting(isLasting)
 }

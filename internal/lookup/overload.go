@@ -223,10 +223,15 @@ func (l *lookup) isCongested() bool { return l.Router.Limiter.IsCongested() || l
 
 func (l *lookup) getAge() time.Duration { return l.Router.Uptime() - l.startTime }
 
-// getPriority returns the priority of the next request. Once a replica has admitted
-// the lookup, a refusal elsewhere would only waste the work of the others.
+// isCommitted reports whether a refusal would waste the work of other replicas: one has served
+// the lookup, and it settles a claim or asks all of them.
+func (l *lookup) isCommitted() bool {
+	return l.servedCount > 0 && (len(l.collector.records) > 0 || !l.isRestricted())
+}
+
+// getPriority returns the priority of the next request.
 func (l *lookup) getPriority() flow.Priority {
-	if l.servedCount > 0 {
+	if l.isCommitted() {
 		return 0
 	}
 	return l.priority
@@ -250,7 +255,7 @@ func (l *lookup) recordService(reply *routing.Reply) {
 // priority it pauses, in case the excess is brief. It ends only if its peer is overloaded.
 func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
-	if l.servedCount == 0 && (errors.Is(err, host.ErrTimeout) || failure != nil && failure.IsLasting) && l.isOverloadConfirmed() {
+	if !l.isCommitted() && (errors.Is(err, host.ErrTimeout) || failure != nil && failure.IsLasting) && l.isOverloadConfirmed() {
 		l.shedReason = networkOverloadReason
 	}
 	if failure == nil || failure.Threshold == 0 || l.isDone {
@@ -259,7 +264,7 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	if l.refusedCount++; l.refusedCount == 1 {
 		l.firstRefuser = from.ID
 	}
-	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
+	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.isCommitted() || !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
 	if l.isBridged || l.canShed() {

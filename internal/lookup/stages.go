@@ -3,6 +3,7 @@ package lookup
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -31,6 +32,9 @@ const (
 	minMissCount = routing.RaceWidth
 	// maxHedgeCount is the overdue reads of a first stage that others replace. More are overdue because of a queue.
 	maxHedgeCount = 3
+	// proofSheddingMemory is how long after a shed proof the peer sheds the next without a wait. Waiting
+	// proofs start whenever the thresholds dip, so many of them would keep the queues at their longest.
+	proofSheddingMemory = 5 * time.Second
 )
 
 // hasStages reports whether the lookup can end with its first stage. One that needs bridges cannot, and neither can a bridge's.
@@ -46,16 +50,16 @@ func (l *lookup) isRestricted() bool {
 // judgeServerLoad returns the state of the second stage that the servers' recent thresholds call for.
 func (l *lookup) judgeServerLoad() stageState {
 	load, previews := l.Router.ServerLoad.GetEstimate(l.Router.Uptime()), &l.Router.PreviewLimiter
-	band, isFinal := flow.ProofBand, load.Threshold.Refuses(flow.ProofBand.GetMedian()) // below that, a proof can expect a turn
+	band := flow.ProofBand
 	if len(l.collector.records) > 0 {
-		band, isFinal = flow.ListBand, true
+		band = flow.ListBand
 	}
 	isRefused := load.Threshold.Refuses(band.GetPriority(l.priority))
 	switch {
 	case l.hasLongTimeout:
 	case band == flow.ListBand && l.Router.Limiter.IsOverloaded() && (load.Threshold > 0 || l.Router.Limiter.HasWaiters()),
 		previews.IsOverloaded() && (load.Threshold > flow.Saturated || previews.HasWaiters()),
-		isRefused && isFinal && load.IsLasting && load.SampleCount >= flow.MinLoadSampleCount:
+		isRefused && load.Threshold.IsLasting() && load.SampleCount >= flow.MinLoadSampleCount && (band == flow.ListBand || !l.canProofWait(load)):
 		return stageShed
 	}
 	if load.SampleCount < flow.MinLoadSampleCount {
@@ -67,6 +71,12 @@ func (l *lookup) judgeServerLoad() stageState {
 	return stageRunning
 }
 
+// canProofWait reports whether a proof that load refuses can expect its turn.
+func (l *lookup) canProofWait(load flow.LoadEstimate) bool {
+	hasWaited := l.getAge() >= flow.OverloadDelay || l.Router.Uptime() < l.proofSheddingEnd
+	return !load.RefusesMostFirstReads() && (!hasWaited || !load.Threshold.Refuses(flow.ProofBand.GetMedian()))
+}
+
 // checkServerLoad sheds the second stage in a lasting overload, even while it waits for a slot.
 func (l *lookup) checkServerLoad() {
 	if (l.secondStage == stagePending || l.secondStage == stageDelayed) && l.servedCount > 0 && l.hasStages() && l.judgeServerLoad() == stageShed {
@@ -76,6 +86,9 @@ func (l *lookup) checkServerLoad() {
 
 // shedSecondStage ends any wait for a slot. The first stage goes on in the slot of the preview.
 func (l *lookup) shedSecondStage(reason string) {
+	if len(l.collector.records) == 0 && reason == networkOverloadReason {
+		l.proofSheddingEnd = l.Router.Uptime() + proofSheddingMemory
+	}
 	if l.secondStage, l.stageReason = stageShed, reason; l.isAdmitted {
 		l.advanceSearches()
 	} else if l.cancelWait(); l.hasPreview {

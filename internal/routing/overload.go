@@ -32,17 +32,18 @@ func (reports *overloadReports) add(server identity.PeerID, now time.Duration) {
 	*reports = append(slices.Delete(others, 0, max(len(others)+1-quorum.MinHolderCount, 0)), overloadReport{server, now})
 }
 
-// updateOverloadReports follows a reply of server that has waited queueDelay.
-func (r *Router) updateOverloadReports(server identity.PeerID, threshold flow.Threshold, queueDelay time.Duration) {
-	if !threshold.RefusesFirstReads() && queueDelay < flow.PreviewDelay+flow.PromptDelay {
+// recordThreshold follows a reply of server. The slowest servers reply last, so their reports count only while most others agree.
+func (r *Router) recordThreshold(server identity.Endpoint, threshold flow.Threshold) {
+	r.ServerLoad.AddSample(getLatencyKey(server), threshold, r.Uptime())
+	if !threshold.RefusesFirstReads() {
 		r.overloadReports = r.overloadReports[:0]
-	} else if threshold.RefusesFirstReads() && threshold.IsLasting() {
-		r.overloadReports.add(server, r.Uptime())
+	} else if threshold.IsLasting() && r.ServerLoad.GetEstimate(r.Uptime()).RefusesMostFirstReads() {
+		r.overloadReports.add(server.ID, r.Uptime())
 	}
 }
 
 // IsOverloadConfirmed reports whether several servers have lately refused first reads in a lasting overload, and no reply
-// since has shown room for those. One report is enough once no server has served a
+// since has shown room for those, nor have most recent ones. One report is enough once no server has served a
 // refusable query for flow.OverloadDelay, which a faulty one cannot cause: most others are too busy to refuse.
 func (r *Router) IsOverloadConfirmed() bool {
 	count := quorum.MinHolderCount
@@ -52,14 +53,15 @@ func (r *Router) IsOverloadConfirmed() bool {
 	if len(r.overloadReports) < count {
 		return false
 	}
-	return r.Uptime()-r.overloadReports[len(r.overloadReports)-count].receiveTime < overloadMemory
+	load := r.ServerLoad.GetEstimate(r.Uptime())
+	return r.Uptime()-r.overloadReports[len(r.overloadReports)-count].receiveTime < overloadMemory && (load.SampleCount == 0 || load.RefusesMostFirstReads())
 }
 
 // recordRefusal follows a FailureBusy of server, whose threshold is 0 for a full queue or a rate limit.
 func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure) {
 	if failure.Threshold > 0 {
 		r.recordOverloadSign()
-		r.ServerLoad.AddSample(getLatencyKey(server), failure.Threshold, failure.IsLasting, r.Uptime())
+		r.ServerLoad.AddSample(getLatencyKey(server), failure.Threshold.MarkLasting(failure.IsLasting), r.Uptime())
 	}
 	if failure.IsLasting {
 		r.overloadReports.add(server.ID, r.Uptime())

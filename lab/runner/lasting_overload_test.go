@@ -25,7 +25,7 @@ func TestRecordsOutlastALongOverload(t *testing.T) {
 					{"name": "new", "role": "client", "count": 2, "upgraded": [{"at": "0s", "share": 1}]},
 					{"name": "old", "role": "client", "count": 2}],
 				"records": [{"name": "renewed", "count": 400, "cohort": %q, "batch_size": 200, "tracked": 400}],
-				"lookups": [{"rate": 5, "from": "5s", "cohort": "new"}, {"rate": 300, "from": "10s", "until": "130s", "cohort": "servers"}]}`, cohort))
+				"lookups": [{"rate": 5, "from": "5s", "cohort": "new"}, {"rate": 450, "from": "10s", "until": "130s", "cohort": "servers"}]}`, cohort))
 			if err != nil {
 				t.Fatal(err)
 			}

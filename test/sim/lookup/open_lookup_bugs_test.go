@@ -35,7 +35,7 @@ func TestThreeNearServersThatReportALastingOverloadEndNoLookup(t *testing.T) {
 		}
 		return isRefusable
 	})
-	n.Run(time.Second)
+	n.Run(5 * time.Second) // until the thresholds of the other servers have expired
 	result := n.OldClient.Find(contents[0])
 	knownbug.ExpectFailure(t, 412, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.Found) })
 }

@@ -16,12 +16,9 @@ import (
 
 const settlementQuorum = keyspace.ReplicaCount/2 + 1
 
-// nameThreshold makes the replies of all servers to reads name the highest priority of band, which is odd and so lasting.
+// nameThreshold makes the replies of all servers to reads name the highest priority of band.
 func nameThreshold(n *simtest.Network, band flow.Band, isLasting bool) {
-	threshold := flow.Threshold(band.Highest)
-	if !isLasting {
-		threshold++
-	}
+	threshold := flow.Threshold(band.Highest).MarkLasting(isLasting)
 	for _, server := range n.GetServers() {
 		editReadReplies(server, func(reply *wire.QueryReply) { reply.Threshold = threshold })
 	}
@@ -49,8 +46,17 @@ func TestLastingOverloadShedsListsBeforeProofs(t *testing.T) {
 		n.Run(5 * time.Second)
 		if band == flow.ListBand {
 			n.ExpectAbsent(n.NewContents(5), n.OldClient)
-		} else if result := n.ExpectOutcome(n.OldClient, n.NewContents(1)[0], lookup.Unavailable); result.RequestCount != 2 {
-			t.Errorf("the shed proof took %d requests, expected 2", result.RequestCount)
+		}
+	}
+	// The first proof waits for its turn, and reads further replicas for their thresholds.
+	for _, expected := range []struct {
+		minDuration  time.Duration
+		requestCount int
+	}{{flow.OverloadDelay, 4}, {0, 2}} {
+		startTime := n.Elapsed()
+		result := n.ExpectOutcome(n.OldClient, n.NewContents(1)[0], lookup.Unavailable)
+		if duration := n.Elapsed() - startTime; result.RequestCount != expected.requestCount || duration < expected.minDuration || duration > expected.minDuration+time.Second {
+			t.Errorf("the shed proof took %d requests and %v, expected %+v", result.RequestCount, duration, expected)
 		}
 	}
 }
@@ -77,7 +83,7 @@ func TestShedListHasNoWithdrawnRecord(t *testing.T) {
 
 func TestBriefOverloadOnlyDelaysListsAndProofs(t *testing.T) {
 	n, contents := newWarmNetwork(t, 1)
-	nameThreshold(n, flow.ProofBand, false)
+	nameThreshold(n, flow.FirstBand, false)
 	var results []lookup.Result
 	for _, content := range [][]byte{contents[0], n.NewContents(1)[0]} {
 		n.OldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { results = append(results, result) })
@@ -123,5 +129,24 @@ func TestShedListWaitsForAMajorityOfTheReplicas(t *testing.T) {
 		if result.Outcome != lookup.Found || replyCount < settlementQuorum {
 			t.Errorf("got %s after %d replicas listed the claim, expected found after %d", result.Outcome, replyCount, settlementQuorum)
 		}
+	}
+}
+
+// Without leases a bulk lookup proves nothing, so all ids of a list start their own lookups at once.
+func TestListsWithAShortTimeoutAreFoundWithoutCoordinators(t *testing.T) {
+	const idCount, listCount = 190, 4
+	n, contents := newWarmNetwork(t, idCount)
+	simtest.Crash(n.Coordinators...)
+	n.Run(2 * n.Config.MembershipLease)
+	saturateServers(n, 300*time.Millisecond)
+	counts := map[lookup.Outcome]int{}
+	for range listCount {
+		for _, content := range contents {
+			n.OldClient.Peer.Find(content, lookup.Options{Timeout: 2 * time.Second}, func(result lookup.Result) { counts[result.Outcome]++ })
+		}
+		n.Run(2 * time.Second)
+	}
+	if n.Run(time.Second); counts[lookup.Found] != idCount*listCount {
+		t.Errorf("the outcomes are %v, expected %d times found", counts, idCount*listCount)
 	}
 }
