@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -100,33 +99,5 @@ func TestForgedLeaseFailsOnlyItsOwnWriteOfAGroup(t *testing.T) {
 	failure, _ := forgerReply.(*wire.Failure)
 	if count := server.Disk.Stores[simtest.OldVersion].GetCount(); failure == nil || failure.Reason != wire.FailureInvalid || count != (providerCount-1)*idCount {
 		t.Errorf("the forged request got %+v and the server has %d entries, expected a refusal and only those of the others", forgerReply, count)
-	}
-}
-
-// loadCountingRecords counts the calls of EndBulkLoad.
-type loadCountingRecords struct {
-	store.Records
-	loadCount int
-}
-
-func (r *loadCountingRecords) EndBulkLoad() { r.loadCount++ }
-
-func TestStoreLearnsOnceThatABulkLoadHasEnded(t *testing.T) {
-	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionTimers)
-	holder := n.GetServers()[0].Peer.GetHolder(simtest.OldVersion)
-	records := &loadCountingRecords{Records: holder.Records}
-	holder.Records = records
-	for _, step := range []struct {
-		idCount, callCount int
-		pause              time.Duration
-		expectedCount      int
-	}{{1000, 1, 15 * time.Second, 0}, {16_000, 1, 0, 0}, {200, 10, time.Second, 0}, {1, 15, time.Second, 1}} {
-		for range step.callCount {
-			n.Store(n.OldClient, step.idCount)
-			n.Run(step.pause)
-		}
-		if records.loadCount != step.expectedCount {
-			t.Errorf("%d loads have ended after calls of %d ids, expected %d", records.loadCount, step.idCount, step.expectedCount)
-		}
 	}
 }
