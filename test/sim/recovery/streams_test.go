@@ -192,7 +192,8 @@ func TestStreamedLeaseIsVerifiedUnlessFPlusOneSourcesShowIt(t *testing.T) {
 			forged.Expiry++
 			putCopies(n, servers, slices.Concat(prolonged, newSigner(n, 0).newRecords(n.NewContents(recordCount), n.Now().Add(simtest.RecordLifetime))))
 			putCopies(n, servers[:forgerCount], nil, &forged)
-			preferForgers(n, servers, forgerCount)
+			// With 5 forgers, exactly F witnesses answer first, and one of them lacks the forged lease.
+			preferForgers(n, servers, n.Config.FaultCount+1)
 			joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
 			n.Run(2 * n.Config.MembershipLease)
 			isStored := slices.ContainsFunc(listRecords(n, joiner), func(r record.Record) bool { return r.Lease.Expiry == forged.Expiry })
