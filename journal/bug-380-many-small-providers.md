@@ -1,6 +1,6 @@
 # Bug 380: bulk announces of many small providers are slow
 
-State: open
+State: partly fixed
 
 **Found by** a model that ran 20,000 peers on 124 machines of 4 cores, once, at `6739bd8b`.
 
@@ -8,4 +8,10 @@ State: open
 
 **Cause.** Requests are small: 14.9 million `Store` calls of about 29 copies, and as many `Intent` and `Reserve` calls each. That costs over 100 µs a copy, where the benchmark has 15.
 
-**Test.** Only a run at that size shows it, which `make test` does not include.
+**Fix.** [A `Store` waits in its server](queued-stores.md), so most need no `Reserve`, and few are sent again. A retry no longer compares records that it has not sent.
+
+**What is left.** A `Store` and 0.7 intents for each server and keyspace. Waits of over 4 s still take `Reserve`s.
+
+**Tests.** `test/sim/announce/queued_stores_test.go` counts the requests. `small-requests.json` shows the time on 4 cores, and `peak-faults.json` at full size; `make test` runs neither.
+
+**Cost.** A full server keeps up to 8 MB of requests. It refuses 1 to 3% of the `Store`s of an overload, which are then sent again. A quorum can wait 4 s for such a server before it passes the queue.

@@ -86,3 +86,36 @@ func TestUnusedReservationsKeepNoWriterOut(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuedWriteWaitsOutThePauseAfterItsIntent(t *testing.T) {
+	var budget BackgroundBudget
+	r, now := Reservations[string]{Budget: &budget}, time.Minute
+	for range 8 * readDelaySampleCount {
+		budget.AddReadDelay(maxReadDelaySample, now)
+	}
+	budget.BeginWork(now)
+	now += 40 * time.Millisecond
+	budget.EndWork(now)
+	if !r.ReserveQueue("writer", 1, 0, now) {
+		t.Fatalf("a pause of %v leaves no room in the queue", budget.GetPause(now))
+	}
+	retryDelay, isRefused := r.ReserveQueued("writer", 1, 0, 0, now)
+	if retryDelay == 0 || isRefused {
+		t.Fatalf("the write has the retry delay %v and isRefused %v, expected it to wait", retryDelay, isRefused)
+	}
+	if retryDelay, isRefused = r.ReserveQueued("writer", 1, retryDelay, retryDelay, now+retryDelay); retryDelay > 0 || isRefused {
+		t.Errorf("after its wait the write has the retry delay %v and isRefused %v, expected a grant", retryDelay, isRefused)
+	}
+}
+
+func TestQueueTakesWritersUpToTheMaximumBacklog(t *testing.T) {
+	const load = int(targetBacklog / initialLoadTime)
+	var r Reservations[int]
+	writerCount := 0
+	for writerCount < 100 && r.ReserveQueue(writerCount, load, 0, time.Minute) {
+		writerCount++
+	}
+	if expectedCount := int(maxBacklog/targetBacklog) - 1; writerCount != expectedCount || len(r.waiters)+len(r.grants) != writerCount {
+		t.Errorf("the queue took %d writers, with %d waiters and %d grants, expected %d in all", writerCount, len(r.waiters), len(r.grants), expectedCount)
+	}
+}

@@ -23,7 +23,11 @@ func (h *WriteHandler) reserveForIntent(provider identity.PeerID, request *wire.
 // queueStore repeats the Reserve that the Admission of request stands for. A timer in the server costs far less than the caller's requests would.
 func (h *WriteHandler) queueStore(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
 	load, arrivalTime := requestLoad+len(request.Batch.Entries), h.Router.Uptime()
-	if reply = replica.Admit(&h.queuedLoad, load+len(request.Batch.Leases), maxQueuedLoad, reply); reply == nil {
+	memoryLoad := load + len(request.Batch.Leases)
+	if request.Credential != nil {
+		memoryLoad += len(request.Credential.Members)
+	}
+	if reply = replica.Admit(&h.queuedLoad, memoryLoad, maxQueuedLoad, reply); reply == nil {
 		return
 	}
 	var reserve func()
