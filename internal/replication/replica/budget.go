@@ -46,6 +46,8 @@ type Scheduler struct {
 	isProbing                    bool
 	// recoveryWrites is the steps of recovery that wait for the disk, and so must not take the turn of the others.
 	upkeep, recovery, recoveryWrites, answers *executor
+	// callers has the answers of all keyspaces, in order of arrival.
+	callers *Budget
 	// upkeepStartTime is when the next step of upkeep starts even if bulk writes keep the budget in debt.
 	upkeepStartTime time.Duration
 }
@@ -62,6 +64,7 @@ type Budget struct {
 // NewScheduler returns the scheduler of the server that runs on h.
 func NewScheduler(h host.Host) *Scheduler {
 	s := &Scheduler{host: h}
+	s.callers = s.AddKeyspace()
 	s.recoveryBudget, s.answerBudget = flow.NewCPUBudget(&s.budget, recoveryShareFactor), flow.NewCPUBudget(&s.budget, answerShareFactor)
 	s.upkeep = s.newExecutor(1, func(now time.Duration) time.Duration { return min(s.budget.GetPause(now), s.upkeepStartTime-now) }, s.offloadUpkeep)
 	s.recovery = s.newExecutor(1, s.recoveryBudget.GetPause, s.newMeteredOffload(&s.recoveryBudget))
@@ -95,7 +98,8 @@ func (b *Budget) OffloadWrite(class Class, work, done func()) {
 }
 
 // OffloadAnswer is host.Host.Offload for a comparison or a pull of another server. Its reply should name GetAnswerPause.
-func (b *Budget) OffloadAnswer(work, done func()) { b.answers.addStep(b, 0, work, done) }
+// It does not wait for the store's index, which the pull of a key filter does not need.
+func (s *Scheduler) OffloadAnswer(work, done func()) { s.answers.addStep(s.callers, 0, work, done) }
 
 func (s *Scheduler) selectExecutor(class Class, recovery *executor) *executor {
 	if class == ClassUpkeep {

@@ -72,6 +72,17 @@ func TestAnswersBeyondTheirShareNameAPause(t *testing.T) {
 	}
 }
 
+func TestPendingIndexDelaysOwnStepsAndNoAnswer(t *testing.T) {
+	network, s := newLateScheduler()
+	b, order := s.AddKeyspace(), ""
+	b.isIndexPending = func() bool { return true }
+	b.Offload(ClassCopy, func() {}, func() { order += "s" })
+	b.OffloadAnswer(func() {}, func() { order += "a" })
+	if network.Run(time.Second); order != "a" {
+		t.Errorf("the finished work is %q, expected the answer (a) without the step (s)", order)
+	}
+}
+
 // slowDiskHost ends metered work after a wait that uses no CPU time.
 type slowDiskHost struct {
 	host.Host
