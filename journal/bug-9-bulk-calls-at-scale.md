@@ -25,6 +25,8 @@ Calls also waited for [servers that no quorum needed, and for the pauses of thos
 
 **What is left.** A timeout is for progress, so a call on saturated machines still outlasts it. In the run of 40 peers, every call ends within two timeouts with 8 of 12 seeds, where none of 4 did before. With the others, a call takes up to 140 s, or up to two have not ended with the run. The limit is CPU time: about 8 of 10 cores are busy, and the last call ends at 198 s or later with every seed, of which the offers take 80 s. The simulated cost of 22 µs a copy is twice the present one, and was not changed.
 
+With [queued `Store`s](queued-stores.md) and cheaper recovery, all 20 calls end with each of 12 seeds. The longest takes 64 to 99 s with 11 of them, and 120.3 s with the other.
+
 `scale-overload.json --scale 0.01 --processes 0` passed one run on 3 cores (`614dbcfe`). Every call ended, and every lookup outside faults was answered. 98.7% of the 600,000 ids were `STORED`; the others were `UNCONFIRMED` during a fault. No larger size was run.
 
 **Tests.** `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` is the run of 40 peers. It is allowed to fail, since any change of the timing acts like another seed. `test/sim/announce/stragglers_test.go` has a test for each wait.

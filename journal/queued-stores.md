@@ -45,6 +45,23 @@ A queue of 8 s lowered the `Reserve`s of an overload by 6,200, and added 8,100 p
 
 Each run had 39,000 `Store`s, 30,000 intents and 9,000 probes. The two slowest lookups of each run have become slower, which was not traced.
 
+`BenchmarkAnnounce`, once with 40,000 ids on empty stores, took 8.5 µs a bulk copy and 176 µs in calls of 5. Both are within or below the published ranges; the earlier commit was not run beside it.
+
+## Full size
+
+`peak-faults.json` ran once at `efcd41c4`, with the changes of the store and the transport. It lacked the cursors, the samples without handshakes, and the delay for a session's first call.
+
+| | `6739bd8b` | `efcd41c4` |
+|---|---|---|
+| Bulk writes: 90% of the machines | 389 s | 128 s |
+| All ids `STORED` | 98.0% | 99.8% |
+| `Store`s; intents, millions | 14.9; 14.4 | 15.4; 13.6 |
+| `Reserve`s; probes; `Extend`s, millions | 13.6; 1.9; 5.0 | 3.0; 1.5; 0.9 |
+| Repeated writes, millions | 8.5 | 4.0 |
+| Refused `Store`s | 2,000 | 664,000 |
+
+The refusals are 9% of the `Store`s of the overload, and about 7 GB. They are probably those to full servers that had not answered an intent. A threshold for a `Reserve` that falls with the `Store`'s size might save some, and was not tried.
+
 ## Other scenarios, simulated
 
 | | `fc6a40cf` | Now |
