@@ -49,15 +49,16 @@ func (committee Committee) Verify(preimage []byte, certificate Certificate) erro
 	if len(certificate) < committee.GetMajority() {
 		return fmt.Errorf("certificate has %d signatures, expected at least %d", len(certificate), committee.GetMajority())
 	}
-	previousIndex := -1
+	previousIndex, messages := -1, make([]SignedMessage, 0, committee.GetMajority())
 	for _, endorsement := range certificate[:committee.GetMajority()] {
 		if endorsement.Index <= previousIndex || endorsement.Index >= len(committee) {
 			return fmt.Errorf("certificate has a repeated, unordered or unknown coordinator index %d", endorsement.Index)
 		}
-		if !committee[endorsement.Index].ID.Verify(preimage, endorsement.Signature) {
-			return fmt.Errorf("certificate has an invalid signature of coordinator %d", endorsement.Index)
-		}
-		previousIndex = endorsement.Index
+		previousIndex, messages = endorsement.Index, append(messages, SignedMessage{committee[endorsement.Index].ID, preimage, endorsement.Signature})
 	}
-	return nil
+	if VerifyBatch(messages) {
+		return nil
+	}
+	invalid := slices.IndexFunc(messages, func(message SignedMessage) bool { return !message.Verify() })
+	return fmt.Errorf("certificate has an invalid signature of coordinator %d", certificate[invalid].Index)
 }
