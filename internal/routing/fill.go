@@ -18,6 +18,8 @@ const (
 	fillConcurrency  = 4
 	// minPrekeyProbeCount is the probes whose handshakes cost more than a reply with prekeys.
 	minPrekeyProbeCount = 3
+	// loadedBucketSize is enough for walks to make progress, at the cost of a few more hops.
+	loadedBucketSize = 4
 )
 
 // segment is how a client last filled one part of its table.
@@ -103,7 +105,7 @@ func (r *Router) isFilledByBase(s *space) bool {
 func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 	prefix := keyspace.NewPrefix(keyspace.Position{byte(index << (8 - segmentBitCount))}, segmentBitCount)
 	last := &s.refresh.segments[index]
-	if index > 0 && r.isFilledByBase(s) {
+	if index > 0 && r.isFilledByBase(s) || r.isUnderLoad() && !r.isSmall(s) { // maintainClient catches up
 		done(false)
 		return
 	}
@@ -126,7 +128,8 @@ func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 
 // fillBucket probes the contacts of a source for which a server's bucket has room,
 // or that should be much faster than its slowest entries. It skips a full bucket
-// whose last fill gained nothing, until the network has grown by half.
+// whose last fill gained nothing, until the network has grown by half. A server that has restarted
+// under load, as many do at once, fills only loadedBucketSize slots until the load has ended.
 func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 	if count, isSettled := s.refresh.settledCounts[index]; isSettled && 2*r.getServerCount(s) <= 3*count && countLive(s.table.getBucket(index)) >= keyspace.ReplicaCount {
 		done(false)
@@ -145,6 +148,13 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 	}
 	slices.Sort(slots)
 	slices.Reverse(slots)
+	if r.isResuming && r.isUnderLoad() {
+		s.refresh.isDeferred = true
+		if slots = slots[:max(loadedBucketSize-countLive(s.table.getBucket(index)), 0)]; len(slots) == 0 {
+			done(false)
+			return
+		}
+	}
 	prefix := s.table.getBucketPrefix(index)
 	source, _ := r.findSource(s, prefix)
 	if source == nil || !isFaster(source.roundTrip*3/2, slots[0]) {
@@ -164,7 +174,7 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 				probeCount++
 			}
 		}
-		if reply != nil && probeCount == 0 {
+		if reply != nil && probeCount == 0 && !s.refresh.isDeferred {
 			s.refresh.settledCounts[index] = r.getServerCount(s)
 		}
 		done(probeCount > 0)

@@ -91,6 +91,12 @@ func (r *Router) IsCongested() bool {
 	return r.Limiter.IsCongested() || r.Limiter.IsInUse() && r.IsSilent() || r.upkeep.pacer.IsCongested(r.getOldestSampleTime())
 }
 
+// isUnderLoad reports whether upkeep that only makes later walks faster should be skipped. The pacer
+// would only delay it, and its longest interval is still far below that of routine upkeep.
+func (r *Router) isUnderLoad() bool {
+	return r.HasLateReplies() || r.HasOverloadSigns() || r.Limiter.HasSaturatedServers()
+}
+
 // HasLateReplies implements relay.Topology.
 func (r *Router) HasLateReplies() bool {
 	return r.Limiter.IsCongested() || r.upkeep.pacer.HasLateReplies(r.getOldestSampleTime())

@@ -42,6 +42,8 @@ type refresh struct {
 	// hasSilentReferral means that one has failed as a source since the start of the refresh. One
 	// faulty server can have invented all of them, so the sources must have answered.
 	hasSilentReferral bool
+	// isDeferred means that load has kept the running refresh from filling a bucket, so the next one is due soon.
+	isDeferred bool
 	// segments is unused on a server.
 	segments [segmentCount]segment
 	// settledCounts has, for each bucket of a server whose last fill gained nothing,
@@ -108,6 +110,9 @@ func (r *Router) finishRefresh(s *space) {
 	maxInterval := r.Network.RefreshInterval
 	if s.refresh.isWaitingForSeed && r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
 		maxInterval = r.Network.ProbeInterval // cut off, as opposed to an unpopulated keyspace
+	}
+	if s.refresh.isDeferred {
+		s.refresh.interval, s.refresh.isDeferred = 0, false
 	}
 	s.refresh.interval = min(refreshGrowthFactor*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
 	s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -95,5 +96,35 @@ func TestUpgradedServerIsNotProbedByAllTablesAtOnce(t *testing.T) {
 	}
 	if len(listers) == 0 {
 		t.Error("no table lists the server")
+	}
+}
+
+// markSaturated makes all replies name a threshold, or none.
+func (n *testNetwork) markSaturated(isSaturated bool) {
+	for _, server := range n.servers {
+		server.edit = func(reply *wire.QueryReply) {
+			if isSaturated {
+				reply.Threshold = flow.Saturated
+			}
+		}
+	}
+}
+
+func TestPeersThatRestartUnderLoadCompleteTheirTablesAfterIt(t *testing.T) {
+	n := newTestNetwork(t, 300, 1000)
+	client, server := n.addClient(), n.servers[101]
+	client, server = client.restart(client.GetSelf()), server.restart(server.GetSelf())
+	n.markSaturated(true)
+	getSizes := func() (clientSize, bucketSize int) {
+		return len(client.getSpace(oldVersion).table.entries), countLive(server.getSpace(oldVersion).table.getBucket(0))
+	}
+	n.Run(2 * n.config.ProbeInterval)
+	if clientSize, bucketSize := getSizes(); !client.IsReady() || !server.IsReady() || clientSize > 100 || bucketSize >= keyspace.ReplicaCount {
+		t.Errorf("under load, the client has %d entries and the server's first bucket %d, expected ready peers with at most 100, and under 20", clientSize, bucketSize)
+	}
+	n.markSaturated(false)
+	n.Run(settleTime)
+	if clientSize, bucketSize := getSizes(); clientSize < 128 || bucketSize != keyspace.ReplicaCount {
+		t.Errorf("after the load, the client has %d entries and the server's first bucket %d, expected at least 128, and 20", clientSize, bucketSize)
 	}
 }
