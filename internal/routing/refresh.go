@@ -89,9 +89,9 @@ func (r *Router) startRefresh(s *space) {
 }
 
 // isWaitingForBase reports whether s is of another keyspace while the first table of the base keyspace is
-// being built. That yields contacts and referrals for s too, so s mostly needs no seeds of its own.
+// being built. That yields contacts and referrals for s too, so s mostly needs no seeds of its own. A waiting lookup may.
 func (r *Router) isWaitingForBase(s *space) bool {
-	return s.version != keyspace.BaseVersion && !s.refresh.needsSeeds && !r.getSpace(keyspace.BaseVersion).refresh.hasFinished
+	return s.version != keyspace.BaseVersion && !s.refresh.needsSeeds && !r.hasRacedCoordinators && !r.getSpace(keyspace.BaseVersion).refresh.hasFinished
 }
 
 // startDueRefreshes starts that of each active table which has had none, or has lost its last live contact.

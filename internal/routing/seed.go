@@ -79,6 +79,7 @@ func (r *Router) ExpediteJoin() {
 		return
 	}
 	r.hasRacedCoordinators = true
+	r.startDueRefreshes()
 	coordinators := r.Network.Coordinators
 	for _, index := range r.Random().Perm(len(coordinators))[:min(len(coordinators), maxRacedCoordinatorCount)] {
 		host.Call(r.Host, coordinators[index], &wire.GetSeeds{Keyspace: keyspace.BaseVersion}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
