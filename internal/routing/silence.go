@@ -31,6 +31,8 @@ type silence struct {
 	sendTime, probeTime time.Duration
 	// lastServer has sent the last reply. It is zero once it has been probed.
 	lastServer identity.Endpoint
+	// lastHalf is that of the keyspace which the last query with a prefix was about.
+	lastHalf keyspace.Prefix
 	// drawCount counts the servers that probeOtherServer has drawn since the last reply.
 	drawCount int
 	timer     *host.Timer
@@ -64,6 +66,12 @@ func (r *Router) trySend(query *Query) bool {
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
 	}
+	if r.IsSilent() { // a caller that backs off by itself never has a query held
+		s.timer.Schedule(heldQueryInterval)
+	}
+	if query.Prefix.Len() > 0 {
+		s.lastHalf = keyspace.NewPrefix(query.Prefix.First(), 1)
+	}
 	if r.IsSilent() && now < r.getBackoffEnd(s.sendTime) {
 		return query.Read != nil && query.Priority == 0 && r.RetryBudget.TrySpend(1, now)
 	}
@@ -90,17 +98,17 @@ func (r *Router) ProbeIfSilent() { r.silence.timer.Schedule(0) }
 
 // probeOtherServer tests whether only the servers asked so far are silent, as in a split or
 // when a whole replica set is down. It tries the last server that replied, then random ones.
-// Every other one is from the half of the keyspace that the newest held query is not about.
+// Every other one is from the half of the keyspace that the last query is not about. None has an unanswered query.
 func (r *Router) probeOtherServer() {
 	s := &r.silence
 	server := s.lastServer
-	if s.lastServer = (identity.Endpoint{}); !server.Address.IsValid() {
+	if s.lastServer = (identity.Endpoint{}); !server.Address.IsValid() || r.unanswered.hasQuery(server) {
 		var prefix keyspace.Prefix
-		if s.drawCount++; s.drawCount%2 == 1 && len(s.held) > 0 {
-			prefix = keyspace.NewPrefix(s.held[len(s.held)-1].query.Prefix.First().FlipBit(0), 1)
+		if s.drawCount++; s.drawCount%2 == 1 {
+			prefix = keyspace.NewPrefix(s.lastHalf.First().FlipBit(0), s.lastHalf.Len())
 		}
 		target := keyspace.NewRandomPosition(r.Random(), prefix)
-		entries := r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive)
+		entries := r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, func(e *entry) bool { return e.isResponsive() && !r.unanswered.hasQuery(e.contact.Endpoint) })
 		if len(entries) == 0 {
 			return
 		}

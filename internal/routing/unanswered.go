@@ -18,6 +18,10 @@ func (u unansweredQueries) addQuery(server identity.Endpoint, sendTime time.Dura
 
 func (u unansweredQueries) addResult(server identity.Endpoint) { delete(u, getLatencyKey(server)) }
 
+func (u unansweredQueries) hasQuery(server identity.Endpoint) bool {
+	return u[getLatencyKey(server)] != 0
+}
+
 // boundRoundTrip returns estimate, or the time for which server has been silent if that is longer.
 func (u unansweredQueries) boundRoundTrip(server identity.Endpoint, estimate, now time.Duration) time.Duration {
 	if sendTime, exists := u[getLatencyKey(server)]; exists {

@@ -136,7 +136,7 @@ func TestRestartSendsNoWholeView(t *testing.T) {
 func TestGracefulStopOfAWholeReplicaSetLosesNothing(t *testing.T) {
 	for name, refusesFilters := range map[string]bool{"with the wait for filters": false, "without it": true} {
 		t.Run(name, func(t *testing.T) {
-			simtest.RunWithSeeds(t, []uint64{1, 2, 4}, func(t *testing.T, seed uint64) { checkGracefulStopOfAReplicaSet(t, seed, refusesFilters) })
+			simtest.RunWithSeeds(t, []uint64{1, 2, 4, 7, 21}, func(t *testing.T, seed uint64) { checkGracefulStopOfAReplicaSet(t, seed, refusesFilters) })
 		})
 	}
 }
