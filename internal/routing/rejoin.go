@@ -73,9 +73,9 @@ func (r *Router) tryRequestSeeds(s *space) bool {
 // suggest an overload, which further queries would sustain.
 func (r *Router) recordSeeds(seeds []identity.Endpoint) {
 	if r.IsCutOff() {
-		r.rejoin.seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed identity.Endpoint) bool {
-			return seed.ID == r.config.Self.Endpoint.ID || r.findEntry(seed) != nil
-		})
+		others := slices.DeleteFunc(slices.Clone(seeds), func(seed identity.Endpoint) bool { return seed.ID == r.config.Self.Endpoint.ID })
+		r.silence.listedServers = slices.Clone(others)
+		r.rejoin.seeds = slices.DeleteFunc(others, func(seed identity.Endpoint) bool { return r.findEntry(seed) != nil })
 	}
 }
 

@@ -31,6 +31,10 @@ type silence struct {
 	sendTime, probeTime time.Duration
 	// lastServer has sent the last reply. It is zero once it has been probed.
 	lastServer identity.Endpoint
+	// listedServers are the unprobed ones that a coordinator has named during the silence.
+	listedServers []identity.Endpoint
+	// wasListed means that the last probe went to one. The next does not, since they may be across a split.
+	wasListed bool
 	// lastHalf is that of the keyspace which the last query with a prefix was about.
 	lastHalf keyspace.Prefix
 	// drawCount counts the servers that probeOtherServer has drawn since the last reply.
@@ -101,6 +105,9 @@ func (r *Router) ProbeIfSilent() { r.silence.timer.Schedule(0) }
 // Every other one is from the half of the keyspace that the last query is not about. None has an unanswered query.
 func (r *Router) probeOtherServer() {
 	s := &r.silence
+	if s.wasListed = !s.wasListed && r.probeListedServer(); s.wasListed {
+		return
+	}
 	server := s.lastServer
 	if s.lastServer = (identity.Endpoint{}); !server.Address.IsValid() || r.unanswered.hasQuery(server) {
 		var prefix keyspace.Prefix
@@ -117,8 +124,26 @@ func (r *Router) probeOtherServer() {
 	r.callQuery(server, r.newProbeQuery(), func(*Reply, error) {})
 }
 
+// probeListedServer reports whether it has probed a server that a coordinator has just named. Most of the
+// table may have left, so it also asks for a newer view of that server's region, which reveals no key.
+func (r *Router) probeListedServer() bool {
+	s := &r.silence
+	if s.listedServers = slices.DeleteFunc(s.listedServers, r.unanswered.hasQuery); len(s.listedServers) == 0 {
+		return false
+	}
+	index := r.Random().IntN(len(s.listedServers))
+	server, query := s.listedServers[index], r.newProbeQuery()
+	s.listedServers = slices.Delete(s.listedServers, index, index+1)
+	if v := r.Directory.FindView(keyspace.BaseVersion, server.ID.Position()); v != nil {
+		query.Context, query.NeedsView = r.Directory.NewContext(keyspace.BaseVersion, v, nil), true
+	}
+	r.callQuery(server, query, func(*Reply, error) {})
+	return true
+}
+
 // endSilence follows a reply or a refusal of server, which is not this peer.
 func (r *Router) endSilence(server identity.Endpoint) {
+	r.silence.listedServers = nil
 	if r.silence.hasStarted, r.silence.lastServer, r.silence.drawCount = false, server, 0; len(r.silence.held) > 0 {
 		r.silence.timer.Schedule(0)
 	}
