@@ -6,6 +6,8 @@ State: open
 
 **How it shows.** `scale.json` has 99.43 to 99.94% definite answers on an idle machine, where it fails 2 of 3 runs and 12 to 21% of the ids have no result. With 13% of the CPU time stolen it answered 50%, and stored 7% of its ids. With half stolen it answered 18%, and the cores stayed full after the load. No answer was wrong.
 
-**Cause.** Not traced. On the idle machine, most failures are refusals at saturation; a regression is not excluded.
+**Cause.** The scenario needs about 26 of the 32 cores, and delay added work. A lookup asked for its view up to 7 times, failed heartbeats and restarts walked to 20 servers, and tables were refilled during the overload. Each restart for an upgrade cost about 55 calls for a client and 470 for a server.
+
+**Tried.** [Routing](routing-costs.md) now makes fewer of those calls. With the other changes up to `371b9c69`, an eighth of the scenario passed on 4 cores. On 2 cores it answered 66% instead of 13%, stored 99.99% of its ids instead of 5%, and its timeouts ended with the load. It answered only 23 to 47% during the 50 s of the wave. Each is one run.
 
 **Test.** `scale.json`, which `make test` does not run.
