@@ -90,10 +90,10 @@ func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, ser
 // does one X25519 operation.
 func (s *server) readPrekeyMessage(header *packetHeader, pair *identity.PrekeyPair, random io.Reader) *inboundSession {
 	var agreement x25519.Key
-	if !x25519.Shared(&agreement, (*x25519.Key)(&pair.PrivateKey), (*x25519.Key)(&header.ephemeral)) {
+	if !x25519.Shared(&agreement, (*x25519.Key)(&pair.PrivateKey), &header.ephemeral) {
 		return nil
 	}
-	result := derivePrekeyResult(s.network, s.id, (*x25519.Key)(&pair.PublicKey), (*x25519.Key)(&header.ephemeral), &agreement)
+	result := derivePrekeyResult(s.network, s.id, (*x25519.Key)(&pair.PublicKey), &header.ephemeral, &agreement)
 	if subtle.ConstantTimeCompare(result.tag[:], header.prekey[len(prekeyID{}):]) != 1 {
 		return nil
 	}
