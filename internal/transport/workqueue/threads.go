@@ -17,7 +17,7 @@ func GetCoreCount() int { return max(int(suspendedThreadCount.Load()), runtime.G
 // EnablePreemption must precede work that may take long. If the process has only one thread, it wakes
 // the runtime's monitor, without which that work would keep the sockets and alarms waiting.
 func EnablePreemption() {
-	if suspendedThreadCount.Load() != 0 {
+	if runtime.GOMAXPROCS(0) == 1 {
 		wakeMonitorThread()
 	}
 }
