@@ -10,4 +10,6 @@ State: open
 
 **Tried.** [Routing](routing-costs.md) now makes fewer of those calls. With the other changes up to `371b9c69`, an eighth of the scenario passed on 4 cores. On 2 cores it answered 66% instead of 13%, stored 99.99% of its ids instead of 5%, and its timeouts ended with the load. It answered only 23 to 47% during the 50 s of the wave. Each is one run.
 
+**Tried.** [Cheaper calls, and fewer needless retransmissions and relays](call-cost.md). A copy at 22% of the size with 1.76 times the load for each core then answered 90.7%, and its work ended with the load.
+
 **Test.** `scale.json`, which `make test` does not run.

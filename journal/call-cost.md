@@ -6,7 +6,7 @@ At full size, 160 peer processes share 4 cores. `peak-faults.json` reached 280,0
 
 ## Method
 
-Real processes on 4 cores of a shared AMD EPYC guest: 30 servers and 130 clients at 110 to 130 lookups/s, or with small writes. With so few servers all sessions would be warm, so a temporary patch made each anonymous call a first contact. One binary's CPU time varies by 10% between runs, and by 1% between networks that run **at the same time on the same cores**. So variants ran that way, once each unless the text says otherwise. At most 2.3% of the CPU time was stolen.
+`many-processes.json --processes 0` and variants of it, on 4 cores of a shared AMD EPYC guest: 30 servers and 130 clients at 110 to 130 lookups/s, or with small writes. With so few servers all sessions would be warm, so a temporary patch made each anonymous call a first contact. One binary's CPU time varies by 10% between runs, and by 1% between networks that run **at the same time on the same cores**. So variants ran that way, once each unless the text says otherwise. At most 2.3% of the CPU time was stolen.
 
 A call costs 380 to 460 µs there, and its profile is flat:
 
@@ -81,3 +81,16 @@ A call without any response still transmits after 1.5 s. Under real drops that c
 ## Above the capacity of one machine
 
 `scale.json --scale 0.22 --processes 4` puts 1.76 times the usual load on each of 4 cores. With these changes and the others of that day, one run answered 90.7% of its lookups, at least 76% in every 10 s, and stored 97.9% of its ids. A tenth of its calls were retransmitted, and the cores were 60% idle 20 s after the load. It has only 400 servers, so more of its sessions are warm than at full size.
+
+## What stands in the way
+
+At full size, with these changes and the others up to `efcd41c4`, `peak-faults.json` retransmitted 4 to 6% of its calls at 20,000 lookups/s, against 29 to 35% before. That rose to 12 to 14% after the failure of 5% of the machines. Eight profiled machines at that rate:
+
+| Share of the cores | % |
+|---|---|
+| idle | 23 |
+| clients; of that, X25519 and prekey signatures | 28; 6 |
+| servers | 28 |
+| the tunnel, for each packet | 17 |
+
+Nearly every call is still two packets, two wake-ups and two key agreements. No function in user space outside the public-key work has over 2%, so a large gain needs fewer calls for each lookup. After the failure, calls to relays were 4% of all, and half of the `Relay` calls ended in an error.
