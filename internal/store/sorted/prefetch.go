@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"unsafe"
 )
 
 // MaxSeekCount bounds the keys of one SeekAll.
@@ -32,11 +31,13 @@ func (m *Map[V]) SeekAll(keys []uint64, cursors []Cursor[V]) {
 	for i, chunkIndex := range chunkIndexes {
 		cursors[i] = m.seekInChunk(chunkIndex, keys[i])
 	}
-	for _, c := range cursors[:len(keys)] {
-		if c.IsValid() && unsafe.Sizeof(*c.GetValue()) > 0 {
-			sum += uint64(*(*byte)(unsafe.Pointer(c.GetValue()))) // no other operation reads a value of any type
+	var values [MaxSeekCount]V
+	for i, c := range cursors[:len(keys)] {
+		if c.IsValid() {
+			values[i] = *c.GetValue()
 		}
 	}
+	runtime.KeepAlive(&values) // or the compiler would omit the reads
 	runtime.KeepAlive(sum)
 }
 
