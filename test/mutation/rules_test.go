@@ -39,6 +39,8 @@ var ruleMutations = []ruleMutation{
 	{"dependencies", "internal/quorum", "TestModelHasNoAbsenceQuorumAmongFullServers", replacement{"internal/quorum/evidence.go", "listUnanswered(witness.Dependencies)", "listUnanswered(nil)"}},
 	{"the present replicas of a gap", "internal/quorum", "TestGapWithThreeRemovedSourcesNeedsEveryPossibleHolder", replacement{"internal/quorum/evidence.go", "missingListedCount == 0 && e.haveAllReplicasAnswered()", "missingListedCount == 0"}},
 	{"the listed sources of a verification", "internal/quorum", recoveryTest, replacement{"internal/quorum/pulls.go", "pull.RequiredKeys.Subtract", "pull.ReplicaKeys.Subtract"}},
+	{"the limit of indirect pulls", "internal/quorum", "TestIndirectPullsStandForAtMostFaultCountSources", replacement{"internal/quorum/pulls.go", "e.GetSourceQuorum(), unpulled", "keyspace.ReplicaCount, unpulled"}},
+	{"the start of an indirect pull", "test/sim/recovery", "TestPullFromBeforeARestartStandsForNoSlowReplica", replacement{"internal/replication/recovery/pull_log.go", "pull.startTime >= restartTime", "(pull.startTime >= restartTime || true)"}},
 	{"awaited sources", "internal/quorum", recoveryTest, replacement{"internal/quorum/pulls.go", "!awaited.IsEmpty()", "false"}},
 	{"unchanged coverage", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "s.generation != m.generation", "false"}},
 	{"coverage from before the read", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "return s.incarnation, s.coverage", "return s.incarnation, m.state.coverage"}},
