@@ -50,14 +50,19 @@ The steps, in the order in which they were added, with a share of 10%:
 | and stages | 106; 43 | 66; 15 |
 | and no skipped sources, and a stream for keys that none has brought | 65; 31 | 67; 14 |
 
-On real processes, `catch-up-overload.json` with 1.2 million ids and 170 s ran once on each side, on 4 cores with at most 0.1% stolen. Both sides had the new scheduler of bug 377.
+On real processes, `catch-up-overload.json` with 1.2 million ids and 170 s ran twice on each side, on 4 cores with at most 0.1% stolen. Both sides had the new scheduler of bug 377.
 
-| | Calls | Requests; replies, MB | Share of the CPU time, in 20 s after the split | Ids `STORED`, % |
-|---|---|---|---|---|
-| before | 26,326 | 344; 98 | 11% | 56 |
-| after | 11,507 | 53; 78 | 8% | 49 |
+| | Calls | Requests, MB | Replies, MB | Ids `STORED`, % | Share of the CPU time after the split, in the first run |
+|---|---|---|---|---|---|
+| before | 26,326; 25,346 | 344; 357 | 98; 76 | 56; 51 | 11% |
+| after | 11,507; 11,448 | 53; 61 | 78; 74 | 49; 42 | 8% |
 
-The time in catch-up did not change. That load saturates the cores, so both runs fail their check, and one pair cannot say whether the difference in stored ids is chance.
+That load saturates the cores, so all four fail their check. The time in catch-up did not change. **Fewer ids were stored afterwards,** mostly during the first wave of upgrades, when filters sent under 7 MB and other work shared the machine. So that wave ran again with both sides at once, on 2 cores each and then on the other two, with 40 servers and 450,000 ids:
+
+| | Calls | MB | Ids `STORED`, % |
+|---|---|---|---|
+| before | 3,705; 3,277 | 25; 20 | 36; 38 |
+| after | 1,531; 1,599 | 4.7; 4.3 | 40; 42 |
 
 ## Failures and wrong guesses
 
