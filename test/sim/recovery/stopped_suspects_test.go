@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -18,6 +20,15 @@ func shortenCopyDelay(p *config.Parameters) { p.RepairInterval = 200 * time.Seco
 func TestSuspectsThatStopJustAfterTheHealHoldNoKey(t *testing.T) {
 	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair, shortenCopyDelay)
 	content, holders, provider := suspectThreeHolders(n)
+	// A renewal that is in flight at the heal would list its server again, which then leaves and is no suspect.
+	for _, node := range n.Coordinators {
+		node.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			_, isRenewal := request.(*wire.Renew)
+			if !isRenewal || !slices.ContainsFunc(holders, func(holder *simulation.Node) bool { return holder.Key.ID() == caller.ID }) {
+				node.Coordinator.HandleRequest(caller, request, send)
+			}
+		}))
+	}
 	n.Heal()
 	n.Stop(holders...)
 	expectNeverMissing(n, content, 6*n.Config.MembershipLease)
