@@ -14,6 +14,8 @@ const (
 	minQuorumSampleCount = 13
 	// loadSampleLifetime spans two lookups of most callers that can cause an overload together.
 	loadSampleLifetime = 2 * time.Second
+	// spikeSampleLifetime is that of a threshold above Saturated that is not lasting, since it delays operations for as long.
+	spikeSampleLifetime = loadSampleLifetime / 2
 )
 
 type loadSample struct {
@@ -46,7 +48,11 @@ func (l *ServerLoad) AddSample(server uint64, threshold Threshold, now time.Dura
 	if index < 0 {
 		index, l.nextIndex = l.nextIndex, (l.nextIndex+1)%loadSampleCount
 	}
-	l.samples[index] = loadSample{server, threshold, now + loadSampleLifetime}
+	lifetime := loadSampleLifetime
+	if threshold > Saturated && !threshold.IsLasting() {
+		lifetime = spikeSampleLifetime
+	}
+	l.samples[index] = loadSample{server, threshold, now + lifetime}
 }
 
 // GetEstimate takes a monotonic time.

@@ -56,8 +56,11 @@ func (l *lookup) judgeServerLoad() stageState {
 	}
 	isRefused := load.Threshold.Refuses(band.GetPriority(l.priority))
 	switch {
+	case l.hasLongTimeout && l.getAge() >= DefaultTimeout/2: // it is never shed, so it must not starve either
+		return stageRunning
 	case l.hasLongTimeout:
-	case band == flow.ListBand && l.Router.Limiter.IsOverloaded() && (load.Threshold > 0 || l.Router.Limiter.HasWaiters()),
+	case l.secondStage == stageDelayed && l.getAge() >= l.getStartDeadline(),
+		band == flow.ListBand && l.Router.Limiter.IsOverloaded() && (load.Threshold > 0 || l.Router.Limiter.HasWaiters()),
 		previews.IsOverloaded() && (load.Threshold > flow.Saturated || previews.HasWaiters()),
 		isRefused && load.Threshold.IsLasting() && load.SampleCount >= flow.MinLoadSampleCount && (band == flow.ListBand || !l.canProofWait(load)):
 		return stageShed

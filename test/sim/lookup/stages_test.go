@@ -2,6 +2,7 @@ package lookup_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,12 +105,65 @@ func TestBriefOverloadOnlyDelaysListsAndProofs(t *testing.T) {
 	}
 }
 
+// The reader's other lookups keep its thresholds recent, so these two need no reads of their own for that.
 func TestLongTimeoutOutlastsShedListsAndProofs(t *testing.T) {
-	n, contents := newWarmNetwork(t, 1)
+	n, contents := newWarmNetwork(t, 2)
 	nameThreshold(n, flow.ProofBand, true)
 	for expected, content := range map[lookup.Outcome][]byte{lookup.Found: contents[0], lookup.NotFound: n.NewContents(1)[0]} {
-		if result := findWithOptions(n, n.OldClient, content, lookup.Options{Timeout: time.Minute}); result.Outcome != expected || result.IsPartial {
+		var result lookup.Result
+		n.OldClient.Peer.Find(content, lookup.Options{Timeout: 2 * lookup.DefaultTimeout}, func(ended lookup.Result) { result = ended })
+		for result.Outcome == "" {
+			n.ExpectOutcome(n.OldClient, contents[1], lookup.Found)
+			n.Run(time.Second)
+		}
+		if result.Outcome != expected || result.IsPartial {
 			t.Errorf("got %+v, expected a complete %s", result, expected)
+		}
+	}
+}
+
+func TestDelayedProofIsShedOnceTooLittleOfItsTimeoutIsLeft(t *testing.T) {
+	const timeout = 5 * time.Second
+	n, _ := newWarmNetwork(t, 1)
+	nameThreshold(n, flow.FirstBand, false)
+	startTime := n.Elapsed()
+	result := findWithOptions(n, n.OldClient, n.NewContents(1)[0], lookup.Options{Timeout: timeout})
+	if duration := n.Elapsed() - startTime; duration < flow.OverloadDelay || duration >= timeout || !strings.Contains(result.Reason, "overloaded") {
+		t.Errorf("the lookup ended after %v because %q, expected an overload shortly before %v", duration, result.Reason, timeout)
+	}
+}
+
+// The servers refuse nothing, so only the reader's own limiter sheds.
+func TestOverloadedReaderFindsStoredContent(t *testing.T) {
+	s := newLookupStream(simtest.NewNetwork(t, keyspace.ReplicaCount, 0, simtest.UseProductionLeases))
+	s.run(time.Second, 0)
+	saturateServers(s.network, 250*time.Millisecond)
+	if s.run(10*time.Second, 1); !s.network.OldClient.Peer.Router.Limiter.IsOverloaded() {
+		t.Fatal("the reader's limiter is not overloaded")
+	}
+	s.expectNoFailure()
+}
+
+func TestSaturatedServersOfV2AreReadOnlyBesideAProof(t *testing.T) {
+	n := simtest.NewNetwork(t, keyspace.ReplicaCount, 16)
+	n.OldClient.Crash()
+	n.WaitForPhase("prefer-new")
+	n.Run(n.Config.HeartbeatInterval)
+	contents := n.Store(n.NewClient, 1)
+	saturateServers(n, 0)
+	n.ExpectAbsent(n.NewContents(3), n.NewClient)
+	for _, test := range []struct {
+		content        []byte
+		limit          int
+		hasOld, hasNew bool
+	}{{contents[0], 0, true, false}, {contents[0], 1, false, true}, {n.NewContents(1)[0], 0, true, true}} {
+		n.Run(time.Second)
+		var versions keyspace.Versions
+		for _, request := range findWithOptions(n, n.NewClient, test.content, lookup.Options{Limit: test.limit, IsTraced: true}).Trace.Requests {
+			versions |= keyspace.NewVersions(request.Keyspace)
+		}
+		if versions.Contains(simtest.OldVersion) != test.hasOld || versions.Contains(simtest.NewVersion) != test.hasNew {
+			t.Errorf("the lookup read the keyspaces %v, expected %+v", versions.List(), test)
 		}
 	}
 }
