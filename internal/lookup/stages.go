@@ -32,9 +32,9 @@ const (
 	minMissCount = routing.RaceWidth
 	// maxHedgeCount is the overdue reads of a first stage that others replace. More are overdue because of a queue.
 	maxHedgeCount = 3
-	// proofSheddingMemory is how long after a shed proof the peer sheds the next without a wait. Waiting
-	// proofs start whenever the thresholds dip, so many of them would keep the queues at their longest.
-	proofSheddingMemory = 5 * time.Second
+	// sheddingMemory is how long a peer goes on shedding lists after a lasting threshold has refused any second stage, and
+	// proofs without a wait after it has shed one. Few lookups meet the slowest servers, but those get the reads of all.
+	sheddingMemory = 5 * time.Second
 )
 
 // hasStages reports whether the lookup can end with its first stage. One that needs bridges cannot, and neither can a bridge's.
@@ -49,29 +49,39 @@ func (l *lookup) isRestricted() bool {
 
 // judgeServerLoad returns the state of the second stage that the servers' recent thresholds call for.
 func (l *lookup) judgeServerLoad() stageState {
-	load, previews := l.Router.ServerLoad.GetEstimate(l.Router.Uptime()), &l.Router.PreviewLimiter
-	band := flow.ProofBand
+	load, band := l.Router.ServerLoad.GetEstimate(l.Router.Uptime()), flow.ProofBand
 	if len(l.collector.records) > 0 {
 		band = flow.ListBand
 	}
-	isRefused := load.Threshold.Refuses(band.GetPriority(l.priority))
+	isRefused, hasSamples := load.Threshold.Refuses(band.GetPriority(l.priority)), load.SampleCount >= flow.MinLoadSampleCount
+	isLasting := isRefused && hasSamples && load.Threshold.IsLasting()
+	if isLasting {
+		l.listSheddingEnd = l.Router.Uptime() + sheddingMemory
+	}
 	switch {
 	case l.hasLongTimeout && l.getAge() >= DefaultTimeout/2: // it is never shed, so it must not starve either
 		return stageRunning
 	case l.hasLongTimeout:
-	case l.secondStage == stageDelayed && l.getAge() >= l.getStartDeadline(),
-		band == flow.ListBand && l.Router.Limiter.IsOverloaded() && (load.Threshold > 0 || l.Router.Limiter.HasWaiters()),
-		previews.IsOverloaded() && (load.Threshold > flow.Saturated || previews.HasWaiters()),
-		isRefused && load.Threshold.IsLasting() && load.SampleCount >= flow.MinLoadSampleCount && (band == flow.ListBand || !l.canProofWait(load)):
+	case band == flow.ListBand && l.isSheddingLists(load), isLasting && !l.canProofWait(load), l.isSheddingPreviews(load),
+		l.secondStage == stageDelayed && l.getAge() >= l.getStartDeadline():
 		return stageShed
 	}
-	if load.SampleCount < flow.MinLoadSampleCount {
-		isRefused = isRefused || l.secondStage == stageDelayed && l.servedCount > 0 || load.SampleCount == 0 && l.Router.IsSilent()
-	}
-	if isRefused {
+	if isRefused || !hasSamples && l.secondStage == stageDelayed && l.servedCount > 0 || load.SampleCount == 0 && l.Router.IsSilent() {
 		return stageDelayed
 	}
 	return stageRunning
+}
+
+// isSheddingLists reports whether the servers or this peer's own limiter are short of capacity for proofs.
+func (l *lookup) isSheddingLists(load flow.LoadEstimate) bool {
+	limiter := &l.Router.Limiter
+	return l.Router.Uptime() < l.listSheddingEnd || limiter.IsOverloaded() && (load.Threshold > 0 || limiter.HasWaiters())
+}
+
+// isSheddingPreviews reports whether this peer refuses first stages, for a cause that persists.
+func (l *lookup) isSheddingPreviews(load flow.LoadEstimate) bool {
+	limiter := &l.Router.PreviewLimiter
+	return limiter.IsOverloaded() && (load.Threshold > flow.Saturated || limiter.HasWaiters())
 }
 
 // canProofWait reports whether a proof that load refuses can expect its turn.
@@ -90,7 +100,7 @@ func (l *lookup) checkServerLoad() {
 // shedSecondStage ends any wait for a slot. The first stage goes on in the slot of the preview.
 func (l *lookup) shedSecondStage(reason string) {
 	if len(l.collector.records) == 0 && reason == networkOverloadReason {
-		l.proofSheddingEnd = l.Router.Uptime() + proofSheddingMemory
+		l.proofSheddingEnd = l.Router.Uptime() + sheddingMemory
 	}
 	if l.secondStage, l.stageReason = stageShed, reason; l.isAdmitted {
 		l.advanceSearches()

@@ -204,3 +204,17 @@ func TestListsWithAShortTimeoutAreFoundWithoutCoordinators(t *testing.T) {
 		t.Errorf("the outcomes are %v, expected %d times found", counts, idCount*listCount)
 	}
 }
+
+func TestListsStayShedBrieflyAfterALastingThreshold(t *testing.T) {
+	n, contents := newWarmNetwork(t, 1)
+	nameThreshold(n, flow.ListBand, true)
+	n.ExpectOutcome(n.OldClient, contents[0], lookup.Found)
+	for _, server := range n.GetServers() {
+		server.Host.SetHandler(server.Peer)
+	}
+	for _, expected := range []bool{true, false} {
+		if n.Run(3 * time.Second); n.ExpectOutcome(n.OldClient, contents[0], lookup.Found).IsPartial != expected {
+			t.Errorf("IsPartial is %t at %v, expected %t", !expected, n.Elapsed(), expected)
+		}
+	}
+}
