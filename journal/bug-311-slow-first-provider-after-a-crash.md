@@ -25,6 +25,8 @@ None was kept: the first two remove protections against a real overload, and the
 
 **The limit.** The removal voids every answer in flight, and about 300 lookups have waited for it. That is over a second of extra work, on machines with a fifth of their time to spare. Even with the second attempt, the median to the first provider was 222 ms in the second after the removal, with queues of 112 ms at the median and 339 ms at p99. That second alone has 5% of the samples.
 
+With [first providers first](first-providers-first.md), seed 1 has 831 to 1,086 ms. That sheds work only after 2.5 s of excess, and this one is shorter.
+
 **Not tried.** Servers that answer a lookup's first read before other reads. It would gain little where the wait is for a core that several servers share.
 
 **Test.** `TestCrashUnderLoadCostsNoLookupOfStoredContent`, whose assertion on the latency is expected to fail.

@@ -1,11 +1,15 @@
 # Bug 378: a failure at peak traffic halves the answers
 
-State: open
+State: partly fixed
 
 **Found by** a model that ran 20,000 peers on 124 machines of 4 cores, once, at `6739bd8b`.
 
 **How it shows.** Offered 20,000 lookups a second, the network answers about 10,000, and 5,700 once 5% of the machines fail. Over half of the lookups of stored content then fail. No answer was wrong, and the overload ended by itself within 20 s.
 
-**Cause.** Not traced. In a later overload of that run, proofs of absence took a quarter of the answers.
+**Cause.** Every lookup took 20 reads or was refused whole, and most servers named no threshold. So the queues grew until requests were dropped, and retransmissions and relays followed.
 
-**Test.** Only a run at that size shows it, which `make test` does not include.
+**Fix.** Lists and proofs of absence are [shed before first providers](first-providers-first.md). In one later run at full size, stored content was found in 99.97% of the lookups at 20,000/s, and in 99.8% during the failure. The target is 99.9%, also for absent content before the failure, which had 86.5%.
+
+**Tests.** `test/sim/lookup/stages_test.go`, `TestOverloadCostsOnlyTheExcess` and `simulated-peak.json`.
+
+**Cost.** In an overload most lists are partial, and fewer proofs of absence succeed: 2% at 60,000 lookups/s, against 7%.

@@ -1,6 +1,6 @@
 # Bug 381: a small loss of CPU time costs half of the answers at the capacity
 
-State: open
+State: partly fixed
 
 **Found by** a model that ran `scale.json` on a 32-core machine with other guests.
 
@@ -12,4 +12,6 @@ State: open
 
 **Tried.** [Cheaper calls, and fewer needless retransmissions and relays](call-cost.md). A copy at 22% of the size with 1.76 times the load for each core then answered 90.7%, and its work ended with the load.
 
-**Test.** `scale.json`, which `make test` does not run.
+**Tried.** A server there has 15 reads a second beside writes, so it named no threshold. A [threshold now needs few samples](first-providers-first.md), and readers shed lists and proofs by it. `simulated-scale.json` went from 40% answered, and 7% in its worst 10 s, to 78% and 66%. The cost is that of [bug 378](bug-378-failure-at-peak-traffic.md).
+
+**Test.** `TestLastingDelayShedsListsThenProofsThenFirstReads`. Only `scale.json` itself, which `make test` does not run, can show that the bug is gone.

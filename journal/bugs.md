@@ -325,7 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [319](bug-319-status-requires-a-dropped-keyspace.md) | the status required v2 after a step back had dropped it | fixed |
 | [320](bug-320-false-lease-confirms-a-refusal.md) | a false lease confirms a refusal after a step back | fixed |
 | [321](bug-321-unanswered-query-postpones-withdrawals.md) | one unanswered query postponed withdrawals | fixed |
-| [322](bug-322-short-lists-are-refused.md) | a list with a short timeout is refused in part during a coordinator outage | open |
+| [322](bug-322-short-lists-are-refused.md) | a list with a short timeout is refused in part during a coordinator outage | fixed |
 | [323](bug-323-restored-catalog-drops-accepted-id.md) | a restored catalog dropped an id that it had accepted | fixed |
 | [324](bug-324-row-taken-for-a-comment.md) | a CSV row that starts with "#" was skipped silently | fixed |
 | [325](bug-325-joined-lines.md) | a list without its line ends counted as its first CID | fixed |
@@ -381,10 +381,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [375](bug-375-group-counts-and-padded-car.md) | wrong counts of groups, and a refused CAR file | fixed |
 | [376](bug-376-documents-contradict-each-other.md) | the documents contradicted each other | fixed |
 | [377](bug-377-catch-up-does-not-end.md) | catch-up does not end at full size | open |
-| [378](bug-378-failure-at-peak-traffic.md) | a failure at peak traffic halves the answers | open |
+| [378](bug-378-failure-at-peak-traffic.md) | a failure at peak traffic halves the answers | partly fixed |
 | [379](bug-379-no-recovery-from-a-power-loss.md) | absence does not recover after all servers lose power | open |
 | [380](bug-380-many-small-providers.md) | bulk announces of many small providers are slow | open |
-| [381](bug-381-cliff-at-the-capacity.md) | a small loss of CPU time costs half of the answers at the capacity | open |
+| [381](bug-381-cliff-at-the-capacity.md) | a small loss of CPU time costs half of the answers at the capacity | partly fixed |
 | [382](bug-382-outdated-routes-cost-leases.md) | a series of broken links cost leases | fixed |
 | [383](bug-383-newcomer-stands-for-a-missing-client.md) | a client that appears stands for a missing one of its version | open |
 | [384](bug-384-leader-clock-sets-retained-expiry.md) | the leader's clock alone set the retained expiry | fixed |
