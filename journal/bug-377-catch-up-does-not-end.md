@@ -1,19 +1,21 @@
 # Bug 377: catch-up does not end at full size
 
-State: open
+State: partly fixed
 
 **Found by** a model that ran 20,000 peers on 124 machines of 4 cores, once, at `6739bd8b`. Another model traced it on one machine.
 
 **How it shows.** In `scale-overload.json`, about 800 of 1,800 servers are in catch-up from the second wave of upgrades to the end, over 5 minutes later. Bulk announces fall to a tenth of their rate, and only 71% of the ids are `STORED`. No answer was wrong. This is [bug 9](bug-9-bulk-calls-at-scale.md) at full size. [Run 8](where-the-time-goes.md#run-8-scale-overloadjson) has the tables.
 
-**Test.** `lab/scenarios/catch-up-overload.json`, with 60 servers. `make test` does not run it, and its verdict ignores catch-up, so read the servers' states:
+**Fix.** Recovery has [a share of its own](recovery-share.md) at both ends, and does less work. No rule of coverage and no message has changed. At full size, 259 servers are still in catch-up 110 s after the last upgrade, instead of 786. That page has the measurements, the cost, and what remains. The sections below describe `6739bd8b`.
+
+**Tests.** `TestPullsFromStoresThatAreBeingWrittenEnd` and `TestSpreadSendsALaggardEachRecordAboutOnce` fail without the fix, and `replica/budget_test.go` tests the budgets. `lab/scenarios/catch-up-overload.json` has 60 servers on real processes. `make test` does not run it, and its verdict ignores catch-up, so read the servers' states:
 
 ```sh
 taskset -c 0-3 bin/wayfern-lab run lab/scenarios/catch-up-overload.json --processes 0 --record-progress --history history.jsonl.gz
 bin/wayfern-lab time-table history.jsonl.gz
 ```
 
-A minute after the last upgrade, 28 to 43 servers were in catch-up in four runs. The simulator charges no time for scans, so the trace uses real processes.
+A minute after the last upgrade, 28 to 43 servers were in catch-up in four runs. With the fix, 1 and 0 were in two runs. The simulator charges no time for scans, so the trace uses real processes.
 
 ## Cause
 

@@ -12,4 +12,6 @@ State: open
 
 **Later courses.** At `fc6a40cf` the seed returns withdrawn records in 8 results. The one that was traced is partial: its downgraded provider had 161 withdrawals pending for 50 s, until the end, and v2 kept the live copies. That network answers 6% of its lookups, and its servers lose their leases long after the last fault. At `b1135747` it reports `record_lost` instead, for a record that 22 servers hold in v1: three of four readers distrust their clocks, and no server answers the fourth. Both look like an overload that does not end, and not like bugs 455 to 458.
 
+[The fix of bug 377](recovery-share.md) does not help: the seed then returns a withdrawn record in 2 results, which were not traced.
+
 **Test.** `TestSeedWithSlowRepairStreamsNoWithdrawnRecord`. It may pass when any change gives the seed another course.
