@@ -64,6 +64,8 @@ That load saturates the cores, so all four fail their check. The time in catch-u
 | before | 3,705; 3,277 | 25; 20 | 36; 38 |
 | after | 1,531; 1,599 | 4.7; 4.3 | 40; 42 |
 
+At full size, `scale-overload.json` ran once at `efcd41c4`, with the other changes for speed. Filter pulls took 562,000 calls and 9.8 GB, against 1.36 million and 31 GB.
+
 ## Failures and wrong guesses
 
 - **Bloom filters alone tripled the bytes of a restart.** All 30 pulls got one at once, and each then moved the same entries. Before, the locks of streams had put them in order.
