@@ -17,6 +17,19 @@ bin/wayfern-lab time-table history.jsonl.gz
 
 A minute after the last upgrade, 28 to 43 servers were in catch-up in four runs. With the fix, 1 and 0 were in two runs. The simulator charges no time for scans, so the trace uses real processes.
 
+## What remains at full size
+
+At `efcd41c4`, 215 of those 259 servers had been in catch-up without a break since before the last upgrade. **Most are on the machines that are still saturated,** so the idle time of the others cannot help them:
+
+| Servers in catch-up at 560 s, on one machine | Machines | Those servers in all | Idle; stolen from 450 to 560 s, % |
+|---|---|---|---|
+| none | 39 | 0 | 27; 4 |
+| 1 or 2 | 50 | 67 | 19; 4 |
+| 3 to 5 | 23 | 81 | 6; 6 |
+| 6 or more | 13 | 111 | 4; 8 |
+
+The histories do not say what each waits for. A slow server misses the most writes, and a copy pulls those too, so it probably has the most to pull and the least CPU time for it. The next step would be a copy of only what has arrived since the gap began.
+
 ## Cause
 
 **A catch-up waits in its own server's queues.** It takes hundreds of small steps, since it compares its records with about 40 sources and pulls their filters. A server with late reads runs one step at a time, charges the wall time of each, and pauses after it. Bulk writes run the same budget into debt without waiting in that queue. Sessions keep their range locks and download tickets through these waits, so the others wait behind them.

@@ -51,14 +51,14 @@ Each row is one run, and includes the other changes of that hour. The host stole
 | Replies to copies, GB | 73 | 103 |
 | Their calls; those refused | 2.5 million; 1,929 | 3.0 million; 130,665 |
 
-At 560 s, 55 of the 259 were on 5 machines, while the profiled machines were 27% idle. Neither was traced. The refusals probably come from `maxReconcileLoad`: answers used to wait in their lane, which holds 64 or more, and now wait behind that limit of 24.
+[The bug's file](bug-377-catch-up-does-not-end.md#what-remains-at-full-size) says which servers those are. The refusals probably come from `maxReconcileLoad`: answers used to wait in their lane, which holds 64 or more, and now wait behind that limit of 24.
 
 In `peak-faults.json`, 15 of catch-up's 20 GB moved in the 80 s after a quarter of the machines were lost. That is a quarter of the 59 GB of announces, so about the data that had to move.
 
 ## What it costs
 
 - Recovery took 27 to 29% of the saturated cores. In the last three heavy runs, 2 to 4 absent lookups failed outside faults, against none before. That was not traced.
-- **Where the kernel gives a server less than its budget, the budget protects nothing.** `saturated-waves.json` passed on 4 cores. On 2, with 37 processes a core, servers were removed as suspects, and holds left 93.0% of the absent lookups definite. `fc6a40cf` had 100% beside it, although 20 of its servers were in catch-up at the end, against 1. That is one run each, and includes the transport's changes, so the cause is not established. The scenario's own 3 cores were not run.
+- **Where the kernel gives a server less than its budget, the budget protects nothing.** `saturated-waves.json` passed on 4 cores and on its own 3, which it no longer saturates. On 2, with 37 processes a core, servers were removed as suspects, and holds left 93.0% of the absent lookups definite. `fc6a40cf` had 100% beside it, although 20 of its servers were in catch-up at the end, against 1. That is one run each, and includes the transport's changes, so the cause is not established.
 - `BenchmarkCatchUp` with 150,000 entries, one run each: a join took 13.2 µs and 150 B a copy, against 15.1 and 149. A return took 2.6 s of CPU time, against 1.9, and the same bytes.
 
 ## What failed, or was not built
