@@ -149,7 +149,8 @@ func (r *Router) sendProbe(endpoint identity.Endpoint) {
 		if delete(r.probing, endpoint); len(r.probing) == 0 {
 			r.probing = map[identity.Endpoint]bool{} // a map keeps the memory of its largest size
 		}
-		if e := r.findEntry(endpoint); reply == nil && e != nil && e.failureCount == 1 {
+		// Under overload no timeout counts, so the probes would never end, and take every turn of a silent peer.
+		if e := r.findEntry(endpoint); reply == nil && e != nil && e.failureCount == 1 && !r.HasOverloadSigns() {
 			r.probe(endpoint)
 		}
 	})

@@ -137,3 +137,25 @@ func TestIdleUpkeepIsBounded(t *testing.T) {
 		t.Errorf("the payloads of upkeep are %d B/s per server and %d B/s per client, expected at most 40 and 30", serverRate, clientRate)
 	}
 }
+
+// Timeouts mark no contact dead under overload, and a silent peer sends one query per request timeout.
+func TestProbesOfASilentContactDoNotStarveOtherQueriesAfterAnOverloadSign(t *testing.T) {
+	n := newTestNetwork(t, 10, 1)
+	client, dead, live := n.addClient(), n.servers[1], n.servers[2]
+	dead.ignores = ignoreAll
+	client.SendQuery(dead.endpoint, client.newProbeQuery(), func(*Reply, error) {})
+	n.Run(n.config.RequestTimeout + time.Second)
+	if e := client.findEntry(dead.endpoint); e.failureCount != 1 {
+		t.Fatalf("the contact has %d failures, expected 1", e.failureCount)
+	}
+	client.recordOverloadSign()
+	probeCount := n.countRequests(5*n.config.RequestTimeout, func(from, to identity.Endpoint) bool { return from == client.endpoint && to == dead.endpoint })
+	if probeCount > 1 {
+		t.Errorf("the client has probed the silent contact %d more times, expected at most once", probeCount)
+	}
+	hasReply := false
+	client.SendQuery(live.endpoint, client.newProbeQuery(), func(reply *Reply, _ error) { hasReply = reply != nil })
+	if n.Run(n.config.RequestTimeout); !hasReply {
+		t.Error("a query to a live server has had no reply")
+	}
+}
