@@ -228,7 +228,7 @@ The checker does not count an overload as a fault, so only the windows say how t
 
 The question: runs 8 and 9 have no profile, and a call took over 500 µs there, where one machine has a fifth of that. Which functions and which roles take that time during small bulk writes, at peak traffic, and after a power loss? Only separate machines have a cold process and a first contact for most calls. Half of `peak-faults.json` on half of the machines has the same load for each core, and still has 900 servers.
 
-## Runs 11 and 12: `4157f20d`, 124 machines of 4 cores
+## Runs 11 and 12: `efcd41c4`, 124 machines of 4 cores
 
 The questions: do the first changes, each measured on 4 cores or in the simulator, end catch-up and hold the peak at full size, and where does the time go then? Run 10 showed that half the size hides most of the cost of small writes, so these have the full size.
 
