@@ -12,7 +12,7 @@ State: fixed
 
 **Cause.** The rule took a confirmation as proof that repair could deliver the withdrawal. In the first seed no disk of the network has it, so no protocol can tell the run from one without that call. In the others v1 still has it, and results omit the record. But no server of v2 has it, which is the [stated limit](../docs/guarantees.md#fault-model) of every write, and in new-only there would be no other keyspace.
 
-**Fix.** Holder lists also name the servers whose copies are withdrawn. A streamed record is allowed only if, in some keyspace, such servers were seen since the call and each has lost its disk afterwards. One intact holder keeps the rule in force, and so does a withdrawal that reached nobody. The rule for results is unchanged.
+**Fix.** Holder lists also name the servers whose copies are withdrawn. A streamed record is allowed only if, in the reader's own keyspace or a required one, such servers were seen since the call and each has lost its disk afterwards. One intact holder keeps the rule in force, and so does a withdrawal that reached nobody. The rule for results is unchanged. A second model reviewed the change, and found that its first version accepted any keyspace.
 
 **Tests.** `TestStreamedRecordIsAllowedOnlyIfItsWithdrawalIsDestroyed`. With only this change to `fc6a40cf`, the three seeds have no violation, and the seeds of bugs [455](bug-455-withdrawal-skips-lost-claims-in-v2.md) and [456](bug-456-displaced-holders-stream-withdrawn-records.md) have as many as before.
 

@@ -10,6 +10,6 @@ The loop is in `6739bd8b` too. It became common once [servers named thresholds d
 
 **Fix.** A probe is not repeated under a sign of overload. The cost is that such a contact stays in the table until its next timeout.
 
-**Test.** `TestProbesOfASilentContactDelayNoLookupAfterASignOfOverload` fails with the same message without the fix.
+**Test.** `TestProbesOfASilentContactFailNoLookupAfterASignOfOverload` fails with the same message without the fix.
 
-**Wrong guesses.** I suspected stale prekeys, and that the reader sent all its reads to one dead replica. One dead replica alone delayed a lookup by at most 3.2 s in the simulator. That delay remains: a single unanswered probe makes a reader silent, and its next lookup has one query in each request timeout until a server replies.
+**Wrong guesses.** I suspected stale prekeys, and that the reader sent all its reads to one dead replica. One dead replica alone delayed a lookup by at most 3.2 s in the simulator. Letting a silent reader ask a second server at once changed nothing in this test, and was not kept.

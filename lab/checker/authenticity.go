@@ -41,7 +41,7 @@ func (c *checker) findForgery(call lookup, readerTime interval, returned history
 		return RuleOutlivedWithdrawal, true
 	case !isStreamedOnly && c.mustHideRecord(claimed, call):
 		return RuleWithdrawnRecord, true
-	case isStreamedOnly && c.mustHideStreamedRecord(claimed, call.span):
+	case isStreamedOnly && c.mustHideStreamedRecord(claimed, call):
 		return RuleWithdrawnStreamed, true
 	case slices.ContainsFunc(returned.Addresses, isForgedAddress):
 		return RuleForgedAddress, true

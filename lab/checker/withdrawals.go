@@ -71,14 +71,14 @@ func (c *checker) mustHideRecord(r *record, call lookup) bool {
 	})
 }
 
-// mustHideStreamedRecord reports whether no replica may serve the record during span: the withdrawal
+// mustHideStreamedRecord reports whether no replica may serve the record during call: the withdrawal
 // was sent, and all servers have since had the time for a repair.
-func (c *checker) mustHideStreamedRecord(r *record, span interval) bool {
-	repair := interval{span.start - c.getRepairDeadline(), span.end}
+func (c *checker) mustHideStreamedRecord(r *record, call lookup) bool {
+	repair := interval{call.span.start - c.getRepairDeadline(), call.span.end}
 	return !c.faults.disturbance.overlaps(repair) && !c.peers.hasServerStart(repair, func(session) bool { return true }) &&
 		c.hasEffectiveWithdrawal(r, repair, func(sending interval) bool {
 			return (c.hasRunOutsideFaults(r.provider.peer, sending, c.header.WithdrawalDelay) || r.provider.hasConfirmation(sending, sending.end)) &&
-				!c.isWithdrawalDestroyed(r, interval{sending.start, repair.start})
+				!c.isWithdrawalDestroyed(r, call, interval{sending.start, repair.start})
 		})
 }
 
@@ -88,12 +88,16 @@ type withdrawalSample struct {
 	holders []history.Peer
 }
 
-// isWithdrawalDestroyed reports whether, in some keyspace, the lists of span show holders of a withdrawal, and
-// each has lost its disk by the end of span. Repair there has no source then.
-func (c *checker) isWithdrawalDestroyed(r *record, span interval) bool {
-	return slices.ContainsFunc(r.withdrawalSamples[:], func(samples []withdrawalSample) bool {
+// isWithdrawalDestroyed reports whether, in some keyspace that call may read, the lists of span show holders of a
+// withdrawal, and each has lost its disk by the end of span. Repair there has no source then.
+func (c *checker) isWithdrawalDestroyed(r *record, call lookup, span interval) bool {
+	policies := c.migration.viewPolicies(call.span)
+	return slices.ContainsFunc(keyspaces[:], func(keyspace history.Version) bool {
+		if keyspace != call.Version && !policies.maybeRequired.contains(keyspace) {
+			return false
+		}
 		hasHolders := false
-		for _, sample := range samples {
+		for _, sample := range r.withdrawalSamples[keyspace] {
 			if !newInstant(sample.at).overlaps(span) {
 				continue
 			}

@@ -137,3 +137,16 @@ func TestStreamedRecordIsAllowedOnlyIfItsWithdrawalIsDestroyed(t *testing.T) {
 		}
 	}
 }
+
+func TestDestroyedWithdrawalInAKeyspaceThatTheReaderSkipsAllowsNothing(t *testing.T) {
+	b := newBuilder(history.ServeBoth)
+	b.addConfirmedWithdrawal()
+	b.addHolders(25, history.V2).WithdrawalHolders = []history.Peer{0}
+	b.addStops(35, 0)
+	b.addServerStart(40, 0, history.V2, history.DiskStale)
+	call := b.addLookup(300, history.V1, history.Found)
+	call.Outcome, call.Providers, call.StreamedOnly = history.NotFound, nil, call.Providers
+	if report := Check(b.events); report.ViolationCount != 1 || report.HistoryProblems.Count != 0 {
+		t.Errorf("expected 1 violation, got\n%v", report)
+	}
+}

@@ -34,7 +34,7 @@ func TestReaderSendsV1NothingForAStoredRecordThatFReplicasLack(t *testing.T) {
 		position := simulation.GetScheme(simtest.OldVersion).Locate(content)
 		n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 			query, isQuery := message.(*wire.Query)
-			if !isQuery || query.Selection == wire.SelectNearest && query.Read == nil { // a table is filled with every prefix of 3 bits
+			if !isQuery || query.Selection == wire.SelectNearest && query.Read == nil && query.Prefix.Len() <= 3 { // a table is filled with every prefix of 3 bits
 				return
 			}
 			if from == reader.Endpoint && query.Context.Keyspace == simtest.OldVersion && query.Prefix.Len() > 2 && query.Prefix.Contains(position) {
