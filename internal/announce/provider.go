@@ -109,6 +109,8 @@ func NewProvider(config Config) (*Provider, error) {
 	if len(withdrawn) > 0 {
 		p.finalLeases.schedulePass()
 	}
+	p.highestExpiry = saved.highestExpiry
+	p.resumeSentCopies(&saved)
 	if err := p.withdrawals.start(p); err != nil {
 		return nil, fmt.Errorf("load the pending withdrawals: %w", err)
 	}
@@ -121,8 +123,6 @@ func NewProvider(config Config) (*Provider, error) {
 	if p.storedSerials = (storedSerials{}); saved.storedSerials != nil && p.Catalog.GetCount() > 0 {
 		p.storedSerials = *saved.storedSerials
 	}
-	p.highestExpiry = saved.highestExpiry
-	p.resumeSentCopies(&saved)
 	if saved.timing != nil {
 		p.timing = *saved.timing
 	} else if config.FormerNetwork != nil && p.Catalog.GetCount() > 0 {

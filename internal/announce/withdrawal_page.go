@@ -21,24 +21,25 @@ const (
 	maxWithdrawnEntryCount = 4096
 )
 
-// withdrawalPage makes one attempt for some pending withdrawals, in each keyspace that has yet to confirm them.
+// withdrawalPage makes one attempt for some pending withdrawals, in one keyspace.
 // A withdrawal ends once all keyspaces that may have its record have confirmed it, or once that record has expired.
 type withdrawalPage struct {
 	provider *Provider
+	version  keyspace.Version
 	pending  []store.PendingWithdrawal
 	// sent has pending, and the stored claims that stand for them, by serial.
 	sent map[uint64]store.PendingWithdrawal
 	// overtakenSerial is findFirstOvertakenSerial at the start. A withdrawal that follows it must repeat its search.
 	overtakenSerial uint64
-	// unusable has the keyspaces for which checkServerCount has found too few servers.
-	unusable keyspace.Versions
+	// isUnusable means that checkServerCount has found too few servers.
+	isUnusable bool
 	// remaining has the unverified claims that holders have named, and that are not saved yet.
 	remaining map[wire.RemainingClaim]bool
 	saveTimer *host.Timer
 }
 
-func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdrawalPage {
-	g := &withdrawalPage{provider: p, pending: slices.Clone(pending), sent: map[uint64]store.PendingWithdrawal{}, remaining: map[wire.RemainingClaim]bool{}}
+func newWithdrawalPage(p *Provider, version keyspace.Version, pending []store.PendingWithdrawal) *withdrawalPage {
+	g := &withdrawalPage{provider: p, version: version, pending: slices.Clone(pending), sent: map[uint64]store.PendingWithdrawal{}, remaining: map[wire.RemainingClaim]bool{}}
 	g.saveTimer = host.NewTimer(p.Router, func() { g.saveRemainingClaims(func(error) {}) }) // the page saves them again after an error
 	g.overtakenSerial = p.findFirstOvertakenSerial()
 	for _, withdrawal := range pending {
@@ -54,18 +55,19 @@ func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdraw
 	return g
 }
 
-// send passes the serials of the withdrawals that stay pending to done, in a later callback.
+// send passes the serials of the withdrawals that need another attempt in the keyspace to done, in a later callback.
 func (g *withdrawalPage) send(done func(failed []uint64)) {
-	const versionCount = int(keyspace.MaxVersion-keyspace.BaseVersion) + 1
-	host.ForEach(versionCount, versionCount, func(index int, finish func()) {
-		g.sendIn(keyspace.BaseVersion+keyspace.Version(index), func() { g.provider.Router.AfterFunc(0, finish) })
-	}, func() { g.saveResults(done) })
+	g.sendIn(g.version, func() { g.provider.Router.AfterFunc(0, func() { g.saveResults(done) }) })
 }
 
-// isAwaited reports whether version has yet to confirm withdrawal. Unless this catalog may have
-// sent the record there, it is needed only for the id's other claims.
 func (g *withdrawalPage) isAwaited(version keyspace.Version, withdrawal *store.PendingWithdrawal) bool {
-	p, serial, isOfCatalog := g.provider, withdrawal.Serial, withdrawal.NextSerial != 0
+	return g.provider.needsWithdrawal(version, withdrawal, version != g.version || !g.isUnusable)
+}
+
+// needsWithdrawal reports whether version has yet to confirm withdrawal. Unless this catalog may have
+// sent the record there, it is needed only for the id's other claims.
+func (p *Provider) needsWithdrawal(version keyspace.Version, withdrawal *store.PendingWithdrawal, isUsable bool) bool {
+	serial, isOfCatalog := withdrawal.Serial, withdrawal.NextSerial != 0
 	switch {
 	case withdrawal.Confirmed.Contains(version):
 		return false
@@ -74,7 +76,7 @@ func (g *withdrawalPage) isAwaited(version keyspace.Version, withdrawal *store.P
 	case version == keyspace.BaseVersion:
 		return p.mayHaveUnknownBaseCopies(serial, isOfCatalog)
 	}
-	return !g.unusable.Contains(version) && (p.isWritten(version) || p.mayHaveLostClaims(version))
+	return isUsable && (p.isWritten(version) || p.mayHaveLostClaims(version))
 }
 
 func (g *withdrawalPage) selectItems(version keyspace.Version) (items []store.Provided) {
@@ -96,9 +98,7 @@ func (g *withdrawalPage) sendIn(version keyspace.Version, done func()) {
 		return
 	}
 	g.checkServerCount(version, func(isUsable bool) {
-		if !isUsable {
-			g.unusable |= keyspace.NewVersions(version)
-		}
+		g.isUnusable = !isUsable
 		g.sendItems(version, g.selectItems(version), done)
 	})
 }
@@ -212,48 +212,5 @@ func (p *Provider) sendWithdrawnEntries(version keyspace.Version, b batch) {
 	p.prepareWrite(version, b, writeOptions{mode: writer.ModeRenew, timeout: p.getRetryTimeout()}, make([]writer.Placement, len(b.items)), func(w *writer.Write) {
 		w.IsEnabled, w.IsBestEffort = func() bool { return true }, true
 		w.Start(func() { s.entryCount -= len(b.items) })
-	})
-}
-
-// saveResults decides by the newest policy, which the replies have brought to a peer that started with a stale one.
-func (g *withdrawalPage) saveResults(done func(failed []uint64)) {
-	p := g.provider
-	var update store.WithdrawalUpdate
-	var failed []uint64
-	// No lease of a withdrawn id outlasts this, if the local clock is right or was at their signing.
-	maxExpiry := max(p.Router.Network.GetMaxExpiry(p.getNow()).UnixMilli(), p.highestExpiry)
-	for _, withdrawal := range g.pending {
-		isAwaited := false
-		for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
-			isAwaited = isAwaited || g.isAwaited(version, &withdrawal)
-		}
-		if !isAwaited || withdrawal.Expiry != 0 && p.hasPassed(withdrawal.Expiry) {
-			update.Ended = append(update.Ended, withdrawal.Serial)
-			continue
-		}
-		failed = append(failed, withdrawal.Serial)
-		if withdrawal.Expiry == 0 {
-			withdrawal.Expiry = maxExpiry
-		} else if withdrawal.Confirmed == g.sent[withdrawal.Serial].Confirmed {
-			continue
-		}
-		update.Changed = append(update.Changed, withdrawal)
-	}
-	if len(update.Ended)+len(update.Changed) == 0 {
-		done(failed)
-		return
-	}
-	difference := 0
-	p.editCatalog(func(*edit) (err error) {
-		difference, err = p.Catalog.UpdatePendingWithdrawals(update)
-		return err
-	}, func(err error) {
-		if err != nil {
-			p.reportCatalogError("cannot save the confirmed withdrawals", err)
-			done(append(failed, update.Ended...))
-			return
-		}
-		p.withdrawals.pendingCount += difference
-		done(failed)
 	})
 }
