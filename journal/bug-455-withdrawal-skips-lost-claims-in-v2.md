@@ -20,6 +20,6 @@ State: fixed
 
 - An old provider in serve-both converts the ids that it withdraws, and writes v2.
 - If v2 is empty, a run asks one coordinator once. With 1 or 2 servers, an old provider asks for each attempt.
-- Withdrawals stay pending while that coordinator call fails, or while v2 has lost its servers. v1 hides their records meanwhile.
+- Withdrawals stay pending while that coordinator call fails, or while v2 has lost its servers. They also delayed the later pages and calls in v1, which was [bug 459](bug-459-stalled-keyspace-delays-withdrawals.md). Since its fix, v1 hides their records meanwhile.
 
 **Not covered.** An old provider cannot search a v2 that has only ever had 1 or 2 servers. A coordinator of `6739bd8b` reports no former members.
