@@ -27,6 +27,9 @@ func TestOnlyALongRunOfLateReadsIsLasting(t *testing.T) {
 			if hasLasted = hasLasted || isLasting; isLasting && age < OverloadDelay {
 				t.Errorf("%s: the threshold after %v is lasting, expected none before %v", name, age, OverloadDelay)
 			}
+			if test.promptTime == 0 && age >= OverloadDelay+2*shedSmoothingTime && !isLasting {
+				t.Errorf("%s: the threshold after %v of late reads is not lasting", name, age)
+			}
 		}
 		if hasLasted != test.expected {
 			t.Errorf("%s: IsLasting was %t, expected %t", name, hasLasted, test.expected)

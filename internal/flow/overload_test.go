@@ -55,8 +55,12 @@ func TestShedderRefusesNoPromptReadAfterAStall(t *testing.T) {
 		if index >= 500 && index < 520 {
 			delay = time.Minute
 		}
-		if reported, threshold := shedder.AddSample(delay, now), shedder.GetThreshold(0, now); reported.IsLasting() || threshold != 0 {
+		reported, threshold := shedder.AddSample(delay, now), shedder.GetThreshold(0, now)
+		if reported.IsLasting() || threshold != 0 {
 			t.Fatalf("at request %d the reply names %d, and a prompt read meets %d, expected no lasting threshold and 0", index, reported, threshold)
+		}
+		if (index < 500 || index >= 540) && reported != 0 {
+			t.Fatalf("at request %d the reply names %d, expected 0 except until 200 ms after the stall", index, reported)
 		}
 	}
 }

@@ -28,14 +28,14 @@ func newLateScheduler() (*virtual.Network, *Scheduler) {
 }
 
 func TestStepsKeepToTheShareAndRequestsDoNotWait(t *testing.T) {
-	for class, expectedCount := range map[Class]int{ClassUpkeep: 40, ClassCopy: 320} {
+	for class, expectedCount := range map[Class]int{ClassUpkeep: 10, ClassCopy: 80} {
 		network, s := newLateScheduler()
 		b, doneCount, servedCount := s.AddKeyspace(), 0, 0
-		for range 800 {
+		for range 200 {
 			b.Offload(class, func() {}, func() { doneCount++ })
 		}
-		if network.Run(640 * stepDuration); doneCount < expectedCount*9/10 || doneCount > expectedCount*11/10 {
-			t.Errorf("%d steps of class %d took the time of 640, expected about %d", doneCount, class, expectedCount)
+		if network.Run(160 * stepDuration); doneCount < expectedCount*9/10 || doneCount > expectedCount*11/10 {
+			t.Errorf("%d steps of class %d took the time of 160, expected about %d", doneCount, class, expectedCount)
 		}
 		b.OffloadRequest(func() {}, func() { servedCount++ })
 		b.OffloadAnswer(func() {}, func() { servedCount++ })

@@ -21,6 +21,12 @@ import (
 // A Store waits before the handler for the earlier ones, and then for its own write to the disk.
 func limitStoreRate(n *simtest.Network, server *simulation.Node, entriesPerSecond int) {
 	var idleTime time.Duration
+	var storeCount, diskWriteCount int
+	n.T.Cleanup(func() {
+		if diskWriteCount <= storeCount/2 {
+			n.T.Errorf("%d of the %d Stores of %s started disk work in their handler, expected most", diskWriteCount, storeCount, server.Name)
+		}
+	})
 	server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 		switch store, isStore := request.(*wire.Store); {
 		case !isStore:
@@ -28,12 +34,14 @@ func limitStoreRate(n *simtest.Network, server *simulation.Node, entriesPerSecon
 		case idleTime-n.Elapsed() > time.Second:
 			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
 		default:
+			storeCount++
 			writeDuration := time.Duration(len(store.Batch.Entries)) * time.Second / time.Duration(entriesPerSecond)
 			caller.QueueDelay = max(idleTime-n.Elapsed(), 0)
 			idleTime = n.Elapsed() + caller.QueueDelay + writeDuration
 			server.Host.AfterFunc(caller.QueueDelay, func() {
 				n.DiskDelay = func() time.Duration {
 					n.DiskDelay = nil
+					diskWriteCount++
 					return writeDuration
 				}
 				if server.Peer.HandleRequest(caller, request, send); n.DiskDelay != nil && store.Admission == nil {
