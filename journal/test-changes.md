@@ -981,3 +981,28 @@ A model that had not written them found the replacements of `TestSuccessorsInher
 | `TestUpstreamsLeaveAStreamRoomForVerifiedRecords`, `TestUnverifiedRecordFollowsTheSignedOneAndIsNotCached` | The mock router signals its first answer only, since a probe may follow. | Accepted; the assertions are the same. The first fails without the room for signed records, and the second if unverified records are released at once. |
 
 A model that had not written the change made these mutations. Without them, the three tests passed 10 of 10 runs under load.
+
+## Shedding, group commits and recovery at full size
+
+A model that wrote none of these changes reviewed them. The first three rows give up behavior that the former tests required.
+
+| Test | Change | Independent verdict |
+|---|---|---|
+| `TestShedderShedsNoProofOfAFewReadsThatWritesDelay` | Its predecessor allowed no refusal of a few reads that writes delay by 300 ms. It now protects only proofs, at 400 ms. | **Weaker, [by design](first-providers-first.md).** Such reads lose lists at 300 ms, proofs at 450 ms and first reads at 900 ms. The former shedder refused none of them at any delay. |
+| The test that nothing is refused for 10 s after a bulk write | Deleted with its rule. `TestLastingDelayShedsListsThenProofsThenFirstReads` requires refusals at any rate of reads. | **Weaker, by design.** A server now sheds reads for the bulk writes of other peers on its cores. |
+| `TestShedderRefusesNoPromptReadAfterAStall` | Its predecessor allowed no threshold after a stall of 200 ms, nor for 4 late reads a second. | **Weaker, by design:** both now name one. It had also lost any bound on how long, so it now requires 0 from 200 ms after the stall. |
+| `TestOverloadCostsOnlyTheExcess` | At 2.8 times the capacity, `FOUND` needs 80% of the capacity and `NOT_FOUND` nothing, instead of 40% each. A second load of 1.25 requires 60% and 30%. | Accepted: the total is the same, and the order is intended. Measured: 336 and 6 a second of 342, and 211 and 108. |
+| `TestOnlyALongRunOfLateReadsIsLasting` | The threshold had to be lasting only once in 10 s. | Eased. Restored: under steady lateness it must be so from 2.7 s on. The former limit was 2.5 s after the first refusal. |
+| `TestStepsKeepToTheShareAndRequestsDoNotWait` | The class sets the share, and the window was four times as long. | The class is intended. The former window passes, and is restored. |
+| `TestBusyServersGetEachEntryAboutOnce` | Its guard that a Store reaches the disk exempts those that ask for admission. | Necessary, but it left the guard without effect. Most Stores must now start disk work; 94% or more do. |
+| `TestProbesOfASilentContactFailNoLookupAfterASignOfOverload` | This new test lost its bound of one request timeout. | Weaker. The bound fails on seed 4 with 3.1 s, which is within [the cost of one dead replica](bug-460-probes-of-a-dead-contact-block-lookups.md). The count of probes and the outcome remain. |
+| `TestRecordsOutlastALongOverload` | 450 lookups a second instead of 300. | Accepted; a heavier load with the same assertions. |
+| `TestThreeNearServersThatReportALastingOverloadEndNoLookup` | It waits 5 s instead of 1 s. | Accepted; bug 412 stays open, and the test still shows it. |
+| `TestCopyDelayFollowsTheCoveringReplicas` | It stops measuring when the copy ends. | Accepted; the bounds are the same, and the copy is now required. |
+| `TestStreamedLeaseIsVerifiedUnlessFPlusOneSourcesShowIt` | Exactly F witnesses answer first. | Accepted; it fails with one witness too few. |
+| `TestSuspectsThatStopJustAfterTheHealHoldNoKey` | Coordinators drop the suspects' renewals. | Accepted; only the set-up changes, and the count of suspects checks it. |
+| `TestCallWithAPrekeySkipsTheHandshake` | The handshake comes at the sixth contact instead of the third. | Accepted; it follows the constant, and checks each contact. |
+| The fake full servers of `test/sim/announce` | They also refuse a Store that asks for admission. | Accepted; that Store would bypass their refused Reserves. |
+| `TestDecodeRejectsMalformedMessages` | Five more messages have an optional extension. | Accepted; only the cut just before an extension is exempt. |
+| `TestConcurrentListsSendEachEntryOnce` | Moved, without its marker of bug 358. | Accepted; stricter. |
+| Three mutations of `test/mutation` | They follow changed code. | Accepted; each still makes its test fail. |
