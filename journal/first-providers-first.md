@@ -26,7 +26,7 @@ A partial `FOUND` can still have a record whose withdrawal is unconfirmed and mi
 
 ## Results
 
-`simulated-peak.json`, seed 1, one run each, on the same base commit. The capacity is about 600 lookups/s. All rows precede the last step below.
+`simulated-peak.json`, seed 1, one run each, on the same base commit. The capacity is about 600 lookups/s. All rows precede the last two steps below.
 
 | | Stored found at 1,000/s; with 5% of the machines down | Absent definite then | Found a second at 3,000/s, seconds 5 to 15 |
 |---|---|---|---|
@@ -58,6 +58,7 @@ At 1,000/s both answered everything in two runs. In the third, on a slower machi
 | Real processes just below the capacity lost up to 29% of their proofs in 5 s, and none before. | No effect below 140 ms until the overload has lasted, and a proof waits for 2.5 s. The same run then lost none. |
 | Those waiting proofs started at every dip, and stored content fell to 96 to 99% | After one shed proof, a peer sheds the next without a wait for 5 s. The limiter of first stages tolerates 300 ms instead of 200. |
 | The slowest replies come last, so three of them confirmed an overload | Most recent thresholds must agree. |
+| In `scale-overload.json` at `efcd41c4`, 0.4% of the lookups were shed beside catch-up on machines with idle cores. Those that were sampled ended within a second. | The wait of 2.5 s above, which now only a majority of at least 6 thresholds skips. Not run at that size. |
 | Few lookups meet the slowest machines, so few lists were shed | A peer goes on shedding lists for 5 s. With 15% slow machines near the capacity, absent content rose from 76 and 35% to 88 and 52% in two windows. |
 
 ## What failed

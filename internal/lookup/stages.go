@@ -32,6 +32,8 @@ const (
 	minMissCount = routing.RaceWidth
 	// maxHedgeCount is the overdue reads of a first stage that others replace. More are overdue because of a queue.
 	maxHedgeCount = 3
+	// minSevereSampleCount keeps a few slow servers, which a lookup meets first by chance, from ending it without a wait.
+	minSevereSampleCount = 6
 	// sheddingMemory is how long a peer goes on shedding lists after a lasting threshold has refused any second stage, and
 	// proofs without a wait after it has shed one. Few lookups meet the slowest servers, but those get the reads of all.
 	sheddingMemory = 5 * time.Second
@@ -87,7 +89,8 @@ func (l *lookup) isSheddingPreviews(load flow.LoadEstimate) bool {
 // canProofWait reports whether a proof that load refuses can expect its turn.
 func (l *lookup) canProofWait(load flow.LoadEstimate) bool {
 	hasWaited := l.getAge() >= flow.OverloadDelay || l.Router.Uptime() < l.proofSheddingEnd
-	return !load.RefusesMostFirstReads() && (!hasWaited || !load.Threshold.Refuses(flow.ProofBand.GetMedian()))
+	isSevere := load.RefusesMostFirstReads() && load.SampleCount >= minSevereSampleCount
+	return !isSevere && (!hasWaited || !load.Threshold.Refuses(flow.ProofBand.GetMedian()))
 }
 
 // checkServerLoad sheds the second stage in a lasting overload, even while it waits for a slot.

@@ -66,12 +66,7 @@ func TestLastingOverloadShedsListsBeforeProofs(t *testing.T) {
 func TestShedListHasNoWithdrawnRecord(t *testing.T) {
 	n := newWithdrawalNetwork(t)
 	servers, staleCount := n.GetServers(), settlementQuorum-2
-	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
-		if slices.ContainsFunc(servers[:staleCount], func(server *simulation.Node) bool { return from == server.Endpoint || to == server.Endpoint }) {
-			return time.Millisecond, true
-		}
-		return 20 * time.Millisecond, true
-	}
+	shortenLinks(n, servers[:staleCount])
 	n.ExpectAbsent(n.NewContents(3), n.OldClient)
 	nameThreshold(n, flow.ProofBand, true)
 	for _, holderCount := range []int{len(servers), staleCount} {
@@ -216,5 +211,27 @@ func TestListsStayShedBrieflyAfterALastingThreshold(t *testing.T) {
 		if n.Run(3 * time.Second); n.ExpectOutcome(n.OldClient, contents[0], lookup.Found).IsPartial != expected {
 			t.Errorf("IsPartial is %t at %v, expected %t", !expected, n.Elapsed(), expected)
 		}
+	}
+}
+
+func TestThreeSlowServersThatReplyFirstEndNoProof(t *testing.T) {
+	n := simtest.NewNetwork(t, keyspace.ReplicaCount, 0, simtest.UseProductionLeases)
+	slow := n.GetServers()[:3]
+	shortenLinks(n, slow)
+	n.ExpectAbsent(n.NewContents(3), n.OldClient)
+	for _, server := range slow {
+		editReadReplies(server, func(reply *wire.QueryReply) { reply.Threshold = flow.Threshold(flow.FirstBand.Highest) })
+	}
+	n.Run(5 * time.Second)
+	n.ExpectAbsent(n.NewContents(1), n.OldClient)
+}
+
+// shortenLinks makes the links of servers faster than all others.
+func shortenLinks(n *simtest.Network, servers []*simulation.Node) {
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if slices.ContainsFunc(servers, func(server *simulation.Node) bool { return from == server.Endpoint || to == server.Endpoint }) {
+			return time.Millisecond, true
+		}
+		return 20 * time.Millisecond, true
 	}
 }
