@@ -18,6 +18,9 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Gateway throughput and HTTP overhead](gateway.md)
 - [Wake-ups, hand-offs and packets](wake-ups.md)
 - [Bundles: several reads in one datagram](bundles.md)
+- [First providers first](first-providers-first.md)
+- [What routing costs at the capacity](routing-costs.md)
+- [The cost of a call among many processes](call-cost.md)
 
 ## Announces
 
@@ -32,6 +35,8 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Back-pressure on writes](write-back-pressure.md)
 - [Write flow control on real machines](write-flow-on-machines.md)
 - [Verifying claims on holders](batch-verification.md)
+- [Stores that wait in their server](queued-stores.md)
+- [Small writes from many providers](small-writes.md)
 - [Where a withdrawal goes, and when it ends](ending-withdrawals.md)
 
 ## Storage and repair
@@ -55,6 +60,8 @@ The [bug index](bugs.md) lists one entry for each bug, with its state. [Release 
 - [Late copies and retained records](late-copies.md)
 - [Copies under bulk writes](copies-under-bulk-writes.md)
 - [The bytes of a restart and a short split](restart-bytes.md)
+- [A share of its own for recovery](recovery-share.md)
+- [Cheaper pulls of the key filter](filter-pulls.md)
 - [Bounds for withdrawn entries](withdrawn-entries.md)
 
 ## Membership and coordinators

@@ -380,10 +380,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [374](bug-374-backup-and-restore-faults.md) | six faults of backup and restore | fixed |
 | [375](bug-375-group-counts-and-padded-car.md) | wrong counts of groups, and a refused CAR file | fixed |
 | [376](bug-376-documents-contradict-each-other.md) | the documents contradicted each other | fixed |
-| [377](bug-377-catch-up-does-not-end.md) | catch-up does not end at full size | open |
+| [377](bug-377-catch-up-does-not-end.md) | catch-up does not end at full size | partly fixed |
 | [378](bug-378-failure-at-peak-traffic.md) | a failure at peak traffic halves the answers | partly fixed |
-| [379](bug-379-no-recovery-from-a-power-loss.md) | absence does not recover after all servers lose power | open |
-| [380](bug-380-many-small-providers.md) | bulk announces of many small providers are slow | open |
+| [379](bug-379-no-recovery-from-a-power-loss.md) | absence does not recover after all servers lose power | partly fixed |
+| [380](bug-380-many-small-providers.md) | bulk announces of many small providers are slow | partly fixed |
 | [381](bug-381-cliff-at-the-capacity.md) | a small loss of CPU time costs half of the answers at the capacity | partly fixed |
 | [382](bug-382-outdated-routes-cost-leases.md) | a series of broken links cost leases | fixed |
 | [383](bug-383-newcomer-stands-for-a-missing-client.md) | a client that appears stands for a missing one of its version | open |
@@ -425,7 +425,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [419](bug-419-overload-by-occasional-clients.md) | an overload by occasional clients costs more than its excess | open |
 | [420](bug-420-seeds-miss-the-definite-rate.md) | random fault schedules miss the target for definite answers | open |
 | [421](bug-421-coordinator-snapshot-blocks.md) | loading a production snapshot blocks a coordinator | open |
-| [422](bug-422-slower-reads-and-small-providers.md) | prefix reads after a bulk announce and small providers became slower | open |
+| [422](bug-422-slower-reads-and-small-providers.md) | prefix reads after a bulk announce and small providers became slower | partly fixed |
 | [423](bug-423-lab-passes-unjudged-runs.md) | the lab prints PASS for runs that it has not fully judged | fixed |
 | [424](bug-424-lab-crashes-skip-verification.md) | crashes in the lab no longer exercise verification | fixed |
 | [425](bug-425-weak-tests.md) | some tests are weaker than they look | open |
@@ -458,3 +458,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [452](bug-452-relayed-clients-get-a-second-cap.md) | relayed clients get a second cap, and cause a step back | open |
 | [453](bug-453-earlier-claim-only-in-v2.md) | a withdrawal missed an earlier claim that only v2 had | fixed |
 | [454](bug-454-failed-walk-skips-earlier-claims.md) | a failed walk in v2 ended a withdrawal's search for earlier claims | fixed |
+| [455](bug-455-withdrawal-skips-lost-claims-in-v2.md) | a withdrawal skipped v2, where only a lost run had a claim | fixed |
+| [456](bug-456-displaced-holders-stream-withdrawn-records.md) | displaced holders streamed withdrawn records until their expiry | fixed |
+| [457](bug-457-checker-demands-destroyed-withdrawals.md) | the checker demanded a withdrawal whose holders had all lost their disks | fixed |
+| [458](bug-458-small-view-ends-search-for-claims.md) | a view without its cut-off servers ended a withdrawal's search | fixed |
+| [459](bug-459-stalled-keyspace-delays-withdrawals.md) | a keyspace without bridges delayed the withdrawals in v1 | fixed |
+| [460](bug-460-probes-of-a-dead-contact-block-lookups.md) | the probes of a dead contact blocked a reader's lookups for 30 s | fixed |
+| [462](bug-462-successor-streams-retained-records.md) | a displaced holder that becomes a replica again streams withdrawn records | open |

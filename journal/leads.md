@@ -82,7 +82,7 @@ Models reported these, and nobody has traced them. They come from reading unless
 
 | Area | Lead |
 |---|---|
-| Withdrawals | A replica that is still catching up counts as a witness in a `WithdrawalCheck`. An earlier claim that was never `STORED` is missed if none of its holders answers. A failed walk marks v2 unusable, so a restored catalog's withdrawal may skip it. A call of over 256 ids waits behind a bulk one. One long-pending withdrawal keeps later ids with full keys from reusing stored claims. |
+| Withdrawals | A replica that is still catching up counts as a witness in a `WithdrawalCheck`. An earlier claim that was never `STORED` is missed if none of its holders answers. A call of over 256 ids waits behind a bulk one. One long-pending withdrawal keeps later ids with full keys from reusing stored claims. |
 | Withdrawals at expiry | Seen: while `--at-expiry` calls kept coming, other withdrawals stayed pending for up to 7 s. |
 | Backups | A young backup that is restored, but first started days later, gets no check. A restore judges a backup's age by the local clock, and as root it leaves a catalog that the service's user cannot open. |
 | Clocks | After all clocks step back, a future policy timestamp may outlast the wait for new-only. A revoking machine whose clock is behind by over ε is not noticed. |
@@ -92,12 +92,17 @@ Models reported these, and nobody has traced them. They come from reading unless
 | Calls | Seen: with a repeated `cids` key, `withdraw` applies only one. `unprovide` withdraws the first id of a joined, commented line before it reports the error. Seen: `--api 0.0.0.0:PORT` also listens on IPv6. |
 | Servers | A push to a full server ends at its first refusal. Seen: with 7 of 12 stores restored, a server was still copying after 90 s, and named no remedy. Seen once: a store of 1.4 GB had freed no space 2 minutes after 1.5 million records expired. An old server that joins during an election can stand for a missing one. |
 
-## Failed seeds at `fd5950b4`
+## Leads of the changes for speed
 
-About 1,100 fresh seeds between 4363000 and 4364999 ran, and six failed. The five about withdrawals failed again alone, and each has a stale disk. Nobody has traced them, and they have no test. `wayfern-lab seeds --first SEED --count 1` runs one.
+Nobody has traced these. `wayfern-lab seeds --first SEED --count 1` runs a seed, which any change of the protocol may alter.
 
-| Seeds | Violation |
+| Where | Lead |
 |---|---|
-| 4364123 | `withdrawn_record_returned`, a wrong answer: a v2 reader got `FOUND` with a withdrawn record 3 times. |
-| 4363415, 4363470, 4364475, 4364642 | `withdrawn_record_streamed`. [Bug 444](bug-444-slow-repair-streams-withdrawn-records.md) breaks the same rule, but may not be their cause. |
-| 4363632 | `pacing_exceeded`: a provider had 1,074 requests in one second, against a limit of 1,000. |
+| Seed 4374434 at `97d59ac3` | `pacing_exceeded`: 1,012 requests of a provider in one second, against a limit of 1,000. Superseded attempts [back off](queued-stores.md), but nothing caps the requests. |
+| Seed 4374414 at `97d59ac3` and `fc6a40cf` | `under_replicated`: two records have no holder among their closest servers of v1, after all 14 servers came back with new ids. |
+| Seeds 4365131 and 4365399 at `b35194d8` | Two lookups time out on a page that never arrives. A client reaches no server for 10 s under cut links. |
+| Runs at full size | [Costs that are not explained](where-the-time-goes.md#what-stands-in-the-way). |
+| `saturated-waves.json` on 2 cores | 93% of the absent lookups were definite with [recovery's own share](recovery-share.md), and all before, in one run each. |
+| 8 real servers, with repair every hour | Seen once: up to 31% of the `STORED` ids stayed `thin` for over 40 s. |
+| `capacity.json` | Seen once in 7 runs: its fill left ids unconfirmed. |
+| Tests | `TestBusyServersGetEachEntryAboutOnce` exceeds its bound on 1 of 8 other seeds, and `TestOverloadCostsOnlyTheExcess` passes by 5%. |

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -90,4 +91,25 @@ func TestLookupStreamsNoWithdrawnRecordOfAHolderThatAwaitsItsHandoff(t *testing.
 	if staleCount == 0 || streamedCount > 0 {
 		t.Errorf("%d of %d live copies of withdrawn records were streamed, expected 0 of at least 1", streamedCount, staleCount)
 	}
+}
+
+// The withdrawal is confirmed long before the crash that makes the displaced holder a replica again.
+func TestSuccessorServesNoWithdrawnRecordThatItHasRetained(t *testing.T) {
+	n := simtest.NewNetwork(t, 20, 0, simtest.UseProductionLifetime, disableRepair)
+	displaced, retained := displace(n, n.Store(n.OldClient, 300))
+	n.ExpectFound(retained, n.OldClient, n.OldClient) // which brings the new view
+	n.Withdraw(n.OldClient, retained)
+	n.Run(2 * time.Minute)
+	if isServedToReaders(n, displaced, retained[0]) {
+		t.Fatal("the displaced holder serves a withdrawn record before the crash")
+	}
+	n.GetServers()[20].Crash()
+	n.Run(2 * n.Config.MembershipLease)
+	records := displaced.GetRecords(simtest.OldVersion, retained[0])
+	isServed := len(records) > 0 && !records[0].Lease.IsWithdrawal && isServedToReaders(n, displaced, retained[0])
+	knownbug.ExpectFailure(t, 462, func(t testing.TB) {
+		if isServed {
+			t.Error("the successor serves a withdrawn record")
+		}
+	})
 }
