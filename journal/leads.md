@@ -101,6 +101,7 @@ Nobody has traced these. `wayfern-lab seeds --first SEED --count 1` runs a seed,
 | Seed 4374434 at `97d59ac3` | `pacing_exceeded`: 1,012 requests of a provider in one second, against a limit of 1,000. Superseded attempts [back off](queued-stores.md), but nothing caps the requests. |
 | Seed 4374414 at `97d59ac3` and `fc6a40cf` | `under_replicated`: two records have no holder among their closest servers of v1, after all 14 servers came back with new ids. |
 | Seeds 4365131 and 4365399 at `b35194d8` | Two lookups time out on a page that never arrives. A client reaches no server for 10 s under cut links. |
+| Seed 4373011 at `426717f7` | Half of the calls fail outside faults, and none on the parent commit. After faults of the coordinators, servers have no lease until the end, while 5% of the links are cut. |
 | Runs at full size | [Costs that are not explained](where-the-time-goes.md#what-stands-in-the-way). |
 | `saturated-waves.json` on 2 cores | 93% of the absent lookups were definite with [recovery's own share](recovery-share.md), and all before, in one run each. |
 | 8 real servers, with repair every hour | Seen once: up to 31% of the `STORED` ids stayed `thin` for over 40 s. |
