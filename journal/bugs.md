@@ -465,3 +465,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [459](bug-459-stalled-keyspace-delays-withdrawals.md) | a keyspace without bridges delayed the withdrawals in v1 | fixed |
 | [460](bug-460-probes-of-a-dead-contact-block-lookups.md) | the probes of a dead contact blocked a reader's lookups for 30 s | fixed |
 | [462](bug-462-successor-streams-retained-records.md) | a displaced holder that becomes a replica again streams withdrawn records | open |
+| [463](bug-463-slow-replicas-leave-claims-unsettled.md) | a partial result had withdrawn records if most replicas were slow | fixed |

@@ -98,7 +98,8 @@ Nobody has traced these. `wayfern-lab seeds --first SEED --count 1` runs a seed,
 
 | Where | Lead |
 |---|---|
-| Seed 4374434 at `97d59ac3` | `pacing_exceeded`: 1,012 requests of a provider in one second, against a limit of 1,000. Superseded attempts [back off](queued-stores.md), but nothing caps the requests. |
+| Seed 4374932 at `d1134e33` | `withdrawn_record_streamed` in a lookup that ends `UNAVAILABLE`. Three holders of v2 keep their copies, probably displaced ones as in [bug 462](bug-462-successor-streams-retained-records.md). |
+| Seeds 4374434 and 4374615 at `97d59ac3` | `pacing_exceeded`: 1,012 and 1,231 requests of a provider in one second, against a limit of 1,000. Superseded attempts [back off](queued-stores.md), but nothing caps the requests. |
 | Seed 4374414 at `97d59ac3` and `fc6a40cf` | `under_replicated`: two records have no holder among their closest servers of v1, after all 14 servers came back with new ids. |
 | Seeds 4365131 and 4365399 at `b35194d8` | Two lookups time out on a page that never arrives. A client reaches no server for 10 s under cut links. |
 | Seed 4373011 at `426717f7` | Half of the calls fail outside faults, and none on the parent commit. After faults of the coordinators, servers have no lease until the end, while 5% of the links are cut. |

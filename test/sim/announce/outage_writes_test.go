@@ -1,6 +1,7 @@
 package announce_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -29,6 +30,27 @@ func TestMajorityOfReplicasTakesWritesWithoutCoordinators(t *testing.T) {
 				t.Errorf("the record has %d holders, expected at least 3", count)
 			}
 		})
+	}
+}
+
+// expectFoundConcurrently is ExpectFound within two request timeouts. Without a majority of the replicas each lookup
+// waits for more than one, so a series would outlast the records that nobody renews.
+func expectFoundConcurrently(n *simtest.Network, contents [][]byte, provider *simulation.Node) {
+	n.T.Helper()
+	var results []lookup.Result
+	for _, reader := range []*simulation.Node{n.OldClient, n.NewClient} {
+		for _, content := range contents {
+			reader.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { results = append(results, result) })
+		}
+	}
+	if n.Run(2 * n.Config.RequestTimeout); len(results) != 2*len(contents) {
+		n.T.Fatalf("%d lookups have ended, expected %d", len(results), 2*len(contents))
+	}
+	for _, result := range results {
+		if providers := result.Providers; result.Outcome != lookup.Found || len(providers) != 1 ||
+			providers[0].ID != provider.Key.ID() || !bytes.Equal(providers[0].Addresses[0], provider.GetProviderAddress()) {
+			n.T.Fatalf("at %v got %+v, expected provider %s", n.Elapsed(), result, provider.Key.ID())
+		}
 	}
 }
 
@@ -63,7 +85,7 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 								t.Fatalf("a record of %s has %d holders at %v, expected %d", provider.Name, count, n.Elapsed(), survivorCount)
 							}
 						}
-						n.ExpectFound(provided[:2], provider)
+						expectFoundConcurrently(n, provided[:2], provider)
 					}
 				}
 				if survivorCount < quorum.MinHolderCount {

@@ -1,10 +1,13 @@
 package lookup_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/record"
@@ -89,4 +92,21 @@ func TestSuggestedPrefixCountsWithdrawnKeys(t *testing.T) {
 			t.Errorf("%s suggests %d bits for %d withdrawn keys, expected %d", server.Name, length, keyCount, expectedLength)
 		}
 	}
+}
+
+// The nearest replicas have missed the withdrawal, and the others answer after the idle timeout.
+func TestSlowReplicasSettleAClaimBeforeThePartialResult(t *testing.T) {
+	n := newWithdrawalNetwork(t)
+	servers, staleCount, replyDelay := n.GetServers(), 3, 20*time.Millisecond
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if slices.ContainsFunc(servers[staleCount:], func(server *simulation.Node) bool { return from == server.Endpoint }) {
+			return replyDelay, true
+		}
+		return time.Millisecond, true
+	}
+	n.ExpectAbsent(n.NewContents(3), n.OldClient)
+	content := n.NewContents(1)[0]
+	n.PlantWithdrawal(n.Plant(content, servers), servers[staleCount:])
+	replyDelay = n.Config.RequestTimeout * 9 / 10
+	n.ExpectOutcome(n.OldClient, content, lookup.NotFound, lookup.Unavailable)
 }

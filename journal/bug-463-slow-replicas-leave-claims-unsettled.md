@@ -1,0 +1,17 @@
+# Bug 463: a partial result had withdrawn records if most replicas were slow
+
+State: fixed
+
+**Found by** seed 4375074 at `97d59ac3`, as `withdrawn_record_returned`, which a model traced. It was not shown on real processes.
+
+**How it showed.** On slow machines, a lookup returned two providers that had withdrawn over 30 s earlier. Two or three holders still had an earlier claim, and 22 had the withdrawal. The result was marked partial.
+
+**Cause.** A lookup checked its claims for withdrawals only once it had a quorum. If no further provider arrived for half a request timeout, it ended with unchecked claims, although the other 17 reads had not timed out. The code is in `fc6a40cf` too.
+
+**Fix.** That end also waits for the checks. A result has an unsettled claim only at its limit, at its timeout, or once the checks have failed.
+
+**Wrong guess.** Half a request timeout for the checks would halve the cost, but the test's replicas answer later than that.
+
+**Tests.** `TestSlowReplicasSettleAClaimBeforeThePartialResult` fails without the fix. The seed passes, but any change of timing alters it. The lookups of `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` now run concurrently, since in series they outlasted the records.
+
+**Cost.** While most of a key's replicas are silent, a `FOUND` ends one request timeout later, so after 4.5 s instead of 1.5 with the defaults, and sends each a check. The first provider is streamed as before. No run at full size has this fix.
