@@ -6,7 +6,7 @@ State: partly fixed
 
 **How it shows.** In `scale-overload.json`, about 800 of 1,800 servers are in catch-up from the second wave of upgrades to the end, over 5 minutes later. Bulk announces fall to a tenth of their rate, and only 71% of the ids are `STORED`. No answer was wrong. This is [bug 9](bug-9-bulk-calls-at-scale.md) at full size. [Run 8](where-the-time-goes.md#run-8-scale-overloadjson) has the tables.
 
-**Fix.** Recovery has [a share of its own](recovery-share.md) at both ends, and does less work. No rule of coverage and no message has changed. At full size, 259 servers are still in catch-up 110 s after the last upgrade, instead of 786. That page has the measurements, the cost, and what remains. The sections below describe `6739bd8b`.
+**Fix.** Recovery has [a share of its own](recovery-share.md) at both ends, and does less work. No rule of coverage and no message has changed. At full size, 259 and 314 servers were still in catch-up 110 s after the last upgrade in two runs, against 786 on slower machines. That page has the measurements, the cost, and what remains. The sections below describe `6739bd8b`.
 
 **Tests.** `TestPullsFromStoresThatAreBeingWrittenEnd` and `TestSpreadSendsALaggardEachRecordAboutOnce` fail without the fix, and `replica/budget_test.go` tests the budgets. `lab/scenarios/catch-up-overload.json` has 60 servers on real processes. `make test` does not run it, and its verdict ignores catch-up, so read the servers' states:
 

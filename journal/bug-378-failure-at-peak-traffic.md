@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** Every lookup took 20 reads or was refused whole, and most servers named no threshold. So the queues grew until requests were dropped, and retransmissions and relays followed.
 
-**Fix.** Lists and proofs of absence are [shed before first providers](first-providers-first.md). In one later run at full size, stored content was found in 99.97% of the lookups at 20,000/s, and in 99.8% during the failure. The target is 99.9%, also for absent content before the failure, which had 86.5%.
+**Fix.** Lists and proofs of absence are [shed before first providers](first-providers-first.md). At full size, 99.97% of the lookups at 20,000/s are then definite. During the failure, 99.76% of the stored content is found, against a target of 99.9%. [The runs](where-the-time-goes.md#runs-11-and-12-efcd41c4-124-machines-of-4-cores) have the rest.
 
 **Tests.** `test/sim/lookup/stages_test.go`, `TestOverloadCostsOnlyTheExcess` and `simulated-peak.json`.
 

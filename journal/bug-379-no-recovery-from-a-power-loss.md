@@ -46,7 +46,7 @@ The last column has other changes too. In a similar run, these fixes alone took 
 
 On real processes, 40 servers with 250,000 ids were on 4 cores, with at most 0.4% stolen, and 4 of them had missed 20 s of the writes. The last lookup failed 9 s after the power returned, against 12 s at `fc6a40cf`, in one run each. The later commit has other changes too, and its copies sent twice the bytes, which was not traced.
 
-**At full size,** `peak-faults.json` ran once at `efcd41c4`, with the other changes for speed, and with churn. From 30 s after the power returned, 1.2 to 1.8% of the never-announced lookups failed in each 10 s. All 494 failed lookups from 60 to 110 s were under one 6-bit prefix of v1, and named restarting replicas. That is about the share of one server, and one had crashed for good 2 s after the restart; the histories lack its id. No other key failed. From 100 s after the loss of a quarter, under 1% failed. Filter pulls took 462,000 calls and 1.6 GB, against 2.1 million and 12.3 GB. No run at that size was without churn.
+**At full size,** `peak-faults.json` ran once at `efcd41c4`, with the other changes for speed, and with churn. From 30 s after the power returned, 1.2 to 1.8% of the never-announced lookups failed in each 10 s. All 494 failed lookups from 60 to 110 s were under one 6-bit prefix of v1, and named restarting replicas. That is about the share of one server, and one had crashed for good 2 s after the restart; the histories lack its id. No other key failed. From 100 s after the loss of a quarter, under 1% failed. Filter pulls took 462,000 calls and 1.6 GB, against 2.1 million and 12.3 GB. No run at that size was without churn. **`6739bd8b` did as well on those machines, and a later run lost 14%,** so [the runs](where-the-time-goes.md#runs-11-and-12-efcd41c4-124-machines-of-4-cores) show no gain.
 
 **Tests.** `TestAnotherServersPullFromASlowReplicaEndsTheWait` and `TestVerificationAfterAPowerLossTakesFewCalls` fail without the fixes. `TestPullFromBeforeARestartStandsForNoSlowReplica` and `TestIndirectPullsStandForAtMostFaultCountSources` check the limits.
 

@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** [A `Store` waits in its server](queued-stores.md), so most need no `Reserve`, and few are sent again. A retry no longer compares records that it has not sent. On the server, [small writes share an update](small-writes.md), which about halves their CPU time.
 
-In one run at full size, with cheaper syncs too, 90% of the machines finished in 128 s instead of 389, and 99.8% of all ids were `STORED`.
+In one run at full size, with cheaper syncs too, 90% of the machines finished in 128 s instead of 245 for `6739bd8b` on the same machines, and 99.8% of all ids were `STORED`.
 
 **What is left.** The ids are offered in 75 s. They take a `Store` and 0.7 intents for each server and keyspace. Waits of over 4 s still take `Reserve`s.
 

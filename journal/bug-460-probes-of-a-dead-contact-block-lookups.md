@@ -8,7 +8,7 @@ State: fixed
 
 The loop is in `6739bd8b` too. It became common once [servers named thresholds during bulk writes and copies](first-providers-first.md).
 
-**Fix.** A probe is not repeated under a sign of overload. The cost is that such a contact stays in the table until its next timeout.
+**Fix.** A probe is not repeated under a sign of overload. The cost is that such a contact stays in the table until its next timeout. In run 14, no lookup of stored content failed outside faults.
 
 **Tests.** `TestProbesOfASilentContactDoNotStarveOtherQueriesAfterAnOverloadSign` counts the turns. `TestProbesOfASilentContactFailNoLookupAfterASignOfOverload` fails with the same message without the fix.
 

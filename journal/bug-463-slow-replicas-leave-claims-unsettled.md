@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** seed 4375074 at `97d59ac3`, as `withdrawn_record_returned`, which a model traced. It was not shown on real processes.
 
-**How it showed.** On slow machines, a lookup returned two providers that had withdrawn over 30 s earlier. Two or three holders still had an earlier claim, and 22 had the withdrawal. The result was marked partial.
+**How it showed.** On slow machines, a lookup returned two providers that had withdrawn over 30 s earlier. Two or three holders still had a live copy, and 22 had the withdrawal. The result was marked partial.
 
 **Cause.** A lookup checked its claims for withdrawals only once it had a quorum. If no further provider arrived for half a request timeout, it ended with unchecked claims, although the other 17 reads had not timed out. The code is in `fc6a40cf` too.
 

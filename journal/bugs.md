@@ -466,3 +466,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [460](bug-460-probes-of-a-dead-contact-block-lookups.md) | the probes of a dead contact blocked a reader's lookups for 30 s | fixed |
 | [462](bug-462-successor-streams-retained-records.md) | a displaced holder that becomes a replica again streams withdrawn records | open |
 | [463](bug-463-slow-replicas-leave-claims-unsettled.md) | a partial result had withdrawn records if most replicas were slow | fixed |
+| [464](bug-464-v2-confirms-a-withdrawal-before-conversion.md) | v2 confirms a withdrawal, and then converts the live record from v1 | open |

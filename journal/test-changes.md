@@ -1006,3 +1006,7 @@ A model that wrote none of these changes reviewed them. The first three rows giv
 | `TestDecodeRejectsMalformedMessages` | Five more messages have an optional extension. | Accepted; only the cut just before an extension is exempt. |
 | `TestConcurrentListsSendEachEntryOnce` | Moved, without its marker of bug 358. | Accepted; stricter. |
 | Three mutations of `test/mutation` | They follow changed code. | Accepted; each still makes its test fail. |
+
+Another model reviewed the exemptions of [bug 457](bug-457-checker-demands-destroyed-withdrawals.md) and of table fills in `TestReaderSendsV1NothingForAStoredRecordThatFReplicasLack`. Both old rules were wrong, and both new ones were narrowed as it asked.
+
+`TestRunningServerIsRevokedAndCertifiedAgain` failed once at a load of 240 on 32 cores, when its coordinator stopped leading for half a second. Its poll now repeats after exit code 4, within the same deadline.

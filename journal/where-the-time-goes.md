@@ -228,13 +228,63 @@ The checker does not count an overload as a fault, so only the windows say how t
 
 The question: runs 8 and 9 have no profile, and a call took over 500 µs there, where one machine has a fifth of that. Which functions and which roles take that time during small bulk writes, at peak traffic, and after a power loss? Only separate machines have a cold process and a first contact for most calls. Half of `peak-faults.json` on half of the machines has the same load for each core, and still has 900 servers.
 
+No violation. The bulk writes ended after 107 s, and 100 s after the power loss 3% of the absent lookups failed. At half of the peak rate of 20,000, the loss of 5% of the machines left 60% of the stored content found. The profiles are `perf record -a -g` for 8 s on four machines, with 3 to 7% of the CPU time stolen.
+
+| Share of all cores, % | Servers | Clients | Tunnel and kernel threads | Idle |
+|---|---|---|---|---|
+| Bulk writes | 44 | 22 | 16 | 14 |
+| Peak lookups | 27 | 46 | 17 | 6 |
+| Calm | 9 | 5 | 5 | 78 |
+
+At the peak, 248 cores handled 280,000 calls a second, 24 for each lookup. X25519 took under a tenth, allocation and garbage collection a tenth, and the schedulers another. So the work went into fewer calls and wake-ups: [calls](call-cost.md), [routing](routing-costs.md), [shedding](first-providers-first.md), [queued Stores](queued-stores.md), [small writes](small-writes.md), [recovery's share](recovery-share.md) and [filter pulls](filter-pulls.md).
+
 ## Runs 11 and 12: `efcd41c4`, 124 machines of 4 cores
 
 The questions: do the first changes, each measured on 4 cores or in the simulator, end catch-up and hold the peak at full size, and where does the time go then? Run 10 showed that half the size hides most of the cost of small writes, so these have the full size.
 
+Run 11 is `peak-faults.json`, and run 12 `scale-overload.json`. Run 12 showed [bug 460](bug-460-probes-of-a-dead-contact-block-lookups.md). Three more runs followed on the same machines: `6739bd8b`, in order to separate the code from the machines, and both scenarios with the later changes. Each column is one run, and **none had a violation.** Other guests took 3 to 8% of the CPU time, against 10% in runs 8 and 9.
+
+| `peak-faults.json` | Run 9: `6739bd8b`, other machines | Run 13: `6739bd8b` | Run 11: `efcd41c4` | Run 15: `d1134e33` | Target |
+|---|---|---|---|---|---|
+| Bulk writes: half; 90%; last, s. The limit is 75. | 326; 389 | 235; 245; 290 | 121; 128; 145 | 107; 138; 167 | 150 for 90% |
+| Computing, kernel, stolen, on disk, idle until 90%, % | 37, 33, 11, 1, 17 | 40, 34, 7, 2, 18 | 32, 30, 5, 2, 30 | 30, 23, 4, 2, 41 | |
+| `Intent`; `Reserve`; `Store`, million calls | 14; 14; 15 | 14; 11; 15 | 14; 3; 15 | 14; 2; 15 | |
+| Ids `STORED`, % | 98.0 | 99.78 | 99.81 | 99.81 | 99 |
+| 20,000/s: stored; never announced, % | 69; 26 | 89.1; 50.4 | 99.97; 86.5 | 99.996; 99.94 | 99.9 |
+| The same: first provider, p50 / p99 ms | 1,900 / failed | 601 / failed | 23 / 492 | 20 / 406 | |
+| 5% of the machines down: stored; never announced, % | 46; 13 | 51.6; 16.3 | 99.80; 63.7 | **99.76**; 65.4 | 99.9 for stored |
+| 60,000/s: stored content found a second; never announced, % | 6,000; 7 | 7,300; 12.2 | 22,900; 1.8 | 23,000; 2.3 | 20,000 |
+| 100 s after the power loss: never announced, % | 70 | 98.4 | 98.5 | **86.4** | only a missing server's keys fail |
+| A quarter lost: stored; withdrawn; never announced, % | 99.94; 4; 72 | 100; 5.7; 97.0 | 99.88; 6.8; 98.9 | 99.97; 6.2; 87.5 | |
+| The same: first provider, p50 ms | 10 | 7 | 40 | **39** | |
+
+**The machines explain much of run 9.** The same code was over a third faster on these, and lost 1.6% instead of 30% after the power loss. So no run shows a gain for [bug 379](bug-379-no-recovery-from-a-power-loss.md). The 24,057 ids without a result are the same in runs 11, 13 and 15, and about the remaining offers of the lost quarter.
+
+| `scale-overload.json` | Run 8: `6739bd8b`, other machines | Run 12: `efcd41c4` | Run 14: `62990004` | Target |
+|---|---|---|---|---|
+| Ids `STORED`, % | 70.6 | 91.6 | **85.8** | 99 |
+| Outside faults: stored; absent lookups, % | 99.998; 99.82 | 99.69; 99.25 | 100; 99.94 | 99.9 |
+| Servers in catch-up 110 s after the last upgrade | 786 | 259 | **314** | under 18 |
+| Bulk writes: 90% of the machines | never | never | **never** | 600 s |
+| Replies of catch-up, GB | 73 | 103 | 113 | |
+
+`6739bd8b` did not run that scenario on these machines, so part of its gain may be theirs. Run 14 in detail:
+
+| Phase | Limit, s | Half | 90% | Last | Computing, kernel, stolen, on disk, idle, % | Servers in catch-up, % | Last tenth: busy, stolen, % |
+|---|---|---|---|---|---|---|---|
+| Cold start | 70 | 70 | 72 | 73 | 3, 5, 3, 0, 88 | 0 | 8, 3 |
+| Bulk writes | 300 | never | never | never | 42, 22, 4, 2, 31 | 12 | 61, 4 |
+| First wave | 100 | 94 | 104 | never | 39, 25, 5, 3, 29 | 1 | 74, 14 |
+| Recovery from the split | 10 | 50 | 69 | never | 63, 25, 5, 0, 7 | 29 | 88, 4 |
+| Second wave | 70 | 175 | never | never | 43, 19, 4, 1, 33 | 19 | 76, 8 |
+| Recovery from the power loss | 10 | 3 | 16 | 95 | 45, 19, 3, 1, 32 | 16 | 69, 5 |
+| The step back reaches the peers | 15 | 25 | 27 | 29 | 31, 16, 3, 1, 49 | 16 | 61, 4 |
+
 ## What stands in the way
 
-- **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A bulk call still waits for its slowest quorum, and a server on a starved machine keeps its whole share of the keys.
-- **The readers' own cores in a wave.** Restarts no longer silence replicas for long, and [the remaining tail](restart-waves.md#at-full-size) is on starved machines.
-- **Catch-up's bytes.** It moved 72 GB in each of runs 6 and 7, where the joins' entries are at most 55 GB.
-- **The cost of a copy.** The bulk writes keep the machines two-thirds busy, where the floors allow under 15%. The profile is flat: in run 2, no package had over 5% of the cores.
+- **A bulk call that meets the split waits for catch-up.** In run 14, the median call took 3 to 9 s if it began before the split at 360 s, and 357 s if it began in the next minute. The peers' cores fell from 350 to 150 meanwhile, so they mostly waited. Every call needs a quorum in every region, and the servers in catch-up are [on the busiest machines](bug-377-catch-up-does-not-end.md#what-remains-at-full-size), where copies go before writes. What a call waits for there was not traced.
+- **Catch-up is not bounded by the gap.** It moves more bytes than before, since a laggard also pulls what it has missed outside its gap.
+- **A proof of absence takes 20 reads,** and the profile is flat. The loss of 5% of the machines at the peak leaves too little CPU time for them.
+- **A server that is lost or starved blocks its keys after a power loss.** Run 15 had 32% of the servers' time in catch-up then, and 370 refusals a second on machines that were 63% idle. One machine's reports of its usage came late, which suggests a starved one. A regression since run 11 is not excluded.
+- **The first provider takes a hedge delay after the loss of a quarter.** That is new, and neither the simulator nor 150 real servers show it.
+- **The slowest machines.** The same binary met the targets of availability on one set of machines and missed them on another. A server on a starved machine keeps its whole share of the keys.

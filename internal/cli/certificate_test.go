@@ -82,9 +82,14 @@ func TestRunningServerIsRevokedAndCertifiedAgain(t *testing.T) {
 	time.Sleep(config.NewDevelopmentParameters(time.Hour).ClockTolerance) // an earlier certificate counts as revoked
 	certificate := expectRun(t, 0, "", "certificate", "issue", id, "--network", networkFile, "--owner=example.org", key)
 	expectRun(t, 0, "installed", "certificate", "install", writeFile(t, certificate), "--data-dir", directory)
-	for deadline := time.Now().Add(nodetest.ReadyTimeout); !strings.Contains(expectRun(t, 0, "", "membership", "list", api), "example.org"); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the server is not listed with its owner")
+	for deadline := time.Now().Add(nodetest.ReadyTimeout); ; time.Sleep(100 * time.Millisecond) {
+		// On a stalled machine the coordinator stops leading for a moment.
+		result := runWithInput(t.Context(), strings.NewReader(""), "membership", "list", api)
+		if result.exitCode == 0 && strings.Contains(result.stdout, "example.org") {
+			break
+		}
+		if result.exitCode != 0 && result.exitCode != cli.ExitUnavailable || time.Now().After(deadline) {
+			t.Fatalf("the server is not listed with its owner: %+v", result)
 		}
 	}
 	if listed := expectRun(t, 0, "", "membership", "list", "--uncertified", api); strings.Contains(listed, id) {
