@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** seed 4375074 at `97d59ac3`, as `withdrawn_record_returned`, which a model traced. It was not shown on real processes.
+**Found by** seed 4375074 at `97d59ac3`, as `withdrawn_record_returned`, which a model traced. A tester, also a model, then paused 17 of 20 real replicas for 2.5 s: 26 of 32 lookups returned the withdrawn provider before the fix, and none after. After a pause of 6 s, the checks have failed, and all do.
 
 **How it showed.** On slow machines, a lookup returned two providers that had withdrawn over 30 s earlier. Two or three holders still had a live copy, and 22 had the withdrawal. The result was marked partial.
 

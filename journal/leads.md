@@ -107,4 +107,4 @@ Nobody has traced these. `wayfern-lab seeds --first SEED --count 1` runs a seed,
 | `saturated-waves.json` on 2 cores | 93% of the absent lookups were definite with [recovery's own share](recovery-share.md), and all before, in one run each. |
 | 8 real servers, with repair every hour | Seen once: up to 31% of the `STORED` ids stayed `thin` for over 40 s. |
 | `capacity.json` | Seen once in 7 runs: its fill left ids unconfirmed. |
-| Tests | `TestBusyServersGetEachEntryAboutOnce` exceeds its bound on 1 of 8 other seeds, and `TestOverloadCostsOnlyTheExcess` passes by 5%. |
+| Tests | `TestBusyServersGetEachEntryAboutOnce` exceeds its bound on 1 of 8 other seeds, and `TestOverloadCostsOnlyTheExcess` passes by 5%. `TestDevnetDowngradeWaitsForStepBack` takes 67 s of its 120, and failed once at a load of over 200 on 32 cores, with stalls of the leader. |

@@ -1010,3 +1010,5 @@ A model that wrote none of these changes reviewed them. The first three rows giv
 Another model reviewed the exemptions of [bug 457](bug-457-checker-demands-destroyed-withdrawals.md) and of table fills in `TestReaderSendsV1NothingForAStoredRecordThatFReplicasLack`. Both old rules were wrong, and both new ones were narrowed as it asked.
 
 `TestRunningServerIsRevokedAndCertifiedAgain` failed once at a load of 240 on 32 cores, when its coordinator stopped leading for half a second. Its poll now repeats after exit code 4, within the same deadline.
+
+For [bug 463](bug-463-slow-replicas-leave-claims-unsettled.md), the lookups of `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` run concurrently. A reviewing model found that this shortened the outage from 172 to 152 s, so it now has a fifth check, and lasts 190 s.

@@ -57,7 +57,7 @@ func expectFoundConcurrently(n *simtest.Network, contents [][]byte, provider *si
 func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 	for _, survivorCount := range []int{14, 11, 10, 3, 1} {
 		for _, isRestarted := range []bool{false, true} {
-			isMinority, checkCount := survivorCount <= 10, 4
+			isMinority, checkCount := survivorCount <= 10, 5
 			if isMinority && isRestarted || survivorCount < quorum.MinHolderCount {
 				checkCount = 1 // it renews nothing, but serves what has not expired
 			}
