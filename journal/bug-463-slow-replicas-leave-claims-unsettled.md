@@ -14,4 +14,4 @@ State: fixed
 
 **Tests.** `TestSlowReplicasSettleAClaimBeforeThePartialResult` fails without the fix. The seed passes, but any change of timing alters it. The lookups of `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` now run concurrently, since in series they outlasted the records.
 
-**Cost.** While most of a key's replicas are silent, a `FOUND` ends one request timeout later, so after 4.5 s instead of 1.5 with the defaults, and sends each a check. The first provider is streamed as before. No run at full size has this fix.
+**Cost.** While most of a key's replicas are silent, a `FOUND` ends one request timeout later, and sends each a check. On real processes it took 4.6 s instead of 1.6, and through bridges 5.6 s instead of 2.6. Through bridges, 3 dead replicas already cost 4.6 s instead of 2.6, probably because a check restarts the idle timeout. The first provider is streamed as before. No run at full size has this fix.

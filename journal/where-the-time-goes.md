@@ -280,6 +280,12 @@ Run 11 is `peak-faults.json`, and run 12 `scale-overload.json`. Run 12 showed [b
 | Recovery from the power loss | 10 | 3 | 16 | 95 | 45, 19, 3, 1, 32 | 16 | 69, 5 |
 | The step back reaches the peers | 15 | 25 | 27 | 29 | 31, 16, 3, 1, 49 | 16 | 61, 4 |
 
+### What the changes cost a calm network
+
+`lookup.json` ran once at `6739bd8b` and at `40a9ede9`, side by side on 12 cores each, with 0.3% stolen. A new client's first provider took 37 / 142 and 37 / 143 ms (p50 / p99), and absence 287 / 496 and 287 / 522 ms. The whole run took 499 and 433 s of CPU time.
+
+The bulk stage of `BenchmarkAnnounce` on empty stores took 10.6, 10.0 and 9.1 µs a copy at `6739bd8b`, and 8.9, 8.8 and 9.0 at `62990004`, in alternating runs. The former lost 3 to 16% of the CPU time to other guests and the latter 1 to 3%, so that shows no gain. A server's resident memory rose from 77–87 to 91–92 MB.
+
 ## What stands in the way
 
 - **A bulk call that meets the split waits for catch-up.** In run 14, the median call took 3 to 9 s if it began before the split at 360 s, and 357 s if it began in the next minute. The peers' cores fell from 350 to 150 meanwhile, so they mostly waited. Every call needs a quorum in every region, and the servers in catch-up are [on the busiest machines](bug-377-catch-up-does-not-end.md#what-remains-at-full-size), where copies go before writes. What a call waits for there was not traced.
