@@ -14,4 +14,6 @@ State: partly fixed
 
 **Tried.** A server there has 15 reads a second beside writes, so it named no threshold. A [threshold now needs few samples](first-providers-first.md), and readers shed lists and proofs by it. `simulated-scale.json` went from 40% answered, and 7% in its worst 10 s, to 78% and 66%. The cost is that of [bug 378](bug-378-failure-at-peak-traffic.md).
 
+**Result.** On 32 cores, [three runs](one-machine.md#three-runs-of-d1134e33) had at least 99.996% definite answers, and two finished all ids.
+
 **Test.** `TestLastingDelayShedsListsThenProofsThenFirstReads`. Only `scale.json` itself, which `make test` does not run, can show that the bug is gone.

@@ -54,3 +54,18 @@ They alternated with `6739bd8b` on 32 idle cores, in this order. No run had a vi
 | `2ab83ac5` | fails | 98.915 | 76.8 | 117,755 | 15 | 0.41 |
 
 Only `2ab83ac5` fails a run for unfinished ids, but its three runs also missed the target for lookups. The definite share falls in the order in which stolen time rises, so the runs neither show nor exclude a regression. Suspected losses are stored ids whose last lookup was `UNAVAILABLE`; these were not traced.
+
+## Three runs of `d1134e33`
+
+`scale.json` alternated with `6739bd8b` on 32 otherwise idle cores. No run had a violation. The verdict of `6739bd8b` ignores unfinished ids, and its runs last about 60 s longer for them.
+
+| Commit | Definite, % | Ids `STORED`, of about 507,000 | New readers: first provider; not found, p50 / p99 ms | CPU time, s | Stolen, % |
+|---|---|---|---|---|---|
+| `6739bd8b` | 92.576 | 399,447 | 386 / failed; 1,066 / failed | 7,655 | 1.18 |
+| `d1134e33` | 99.996 | **471,648** | 88 / 447; 342 / 849 | 6,323 | 0.36 |
+| `6739bd8b` | 99.989 | 407,876 | 119 / 989; 433 / 1,703 | 6,875 | 0.04 |
+| `d1134e33` | 99.998 | 506,963 | 81 / 356; 328 / 725 | 5,957 | 0.04 |
+| `6739bd8b` | 99.920 | 410,258 | 141 / 1,338; 478 / 2,123 | 7,121 | 0.03 |
+| `d1134e33` | 99.999 | 506,963 | 78 / 425; 323 / 806 | 5,851 | 0.04 |
+
+The first run of `d1134e33` fails for its 35,312 unfinished ids, which were not traced. The scenario has not run with the CPU time of 16 cores.
